@@ -83,6 +83,16 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
       .value_or(*records);
 }
 
+/// Keeps a record that release 968c958 has merged, if the version with `keys` is installed beside it. Its
+/// keys do not show which product has its files, so it gets one key that is no name and matches no request.
+void detach_merged_records(std::vector<ProductRecord>& records, const ProductKeys& keys) {
+  for (ProductRecord& record : records) {
+    if (!has_common_key(keys, record.keys) || std::ranges::includes(keys, record.keys)) continue;
+    if (std::ranges::any_of(keys, [&](const std::string& key) { return has_sibling_channel(record, {key}); }))
+      record.keys = {fmt::format("a product merged with {}", *keys.begin())};
+  }
+}
+
 }  // namespace
 
 std::vector<ProductRecord> parse_product_records(ByteSpan fields) {
@@ -188,6 +198,7 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   FileSystem& file_system = state.get_file_system();
   auto records = read_product_records(file_system, state.get_output_path());
   RANKCAST_RETURN_IF_ERROR(records);
+  detach_merged_records(*records, keys);
   const auto is_replaced = [&](const ProductRecord& record) { return has_common_key(keys, record.keys); };
   const auto previous_record = std::ranges::find_if(*records, is_replaced);
   const ProductKeys archived_keys =
