@@ -77,7 +77,9 @@ bool RestoreDetector::load_witness(std::filesystem::path witness_path) {
   witness_path_ = std::move(witness_path);
   const Result<std::string> text = file_system_->read_link(witness_path_);
   const auto file_names = file_system_->list_directory(directory_);
-  if (is_intact_ && text && file_names && std::ranges::count(*file_names, *text, make_witness_text) > 0)
+  // A link that this process cannot replace, such as another user's, may have missed later writes.
+  if (is_intact_ && text && file_names && std::ranges::count(*file_names, *text, make_witness_text) > 0 &&
+      write_witness(*text))
     return true;
   std::ignore = file_system_->remove_file(witness_path_);
   return false;
@@ -87,12 +89,19 @@ void RestoreDetector::create_witness() const {
   if (witness_path_.empty()) return;
   // Without a witness, the next start only needs more origins to catch up.
   const auto file_names = file_system_->list_directory(directory_);
-  if (!file_system_->remove_file(witness_path_) || !file_names || file_names->empty()) return;
   const auto get_order = [](const std::string& file_name) {
     return std::pair(find_newest_marker({file_name}), file_name);
   };
-  std::ignore = file_system_->create_link(witness_path_,
-                                          make_witness_text(std::ranges::max(*file_names, {}, get_order)));
+  if (!file_names || file_names->empty() ||
+      !write_witness(make_witness_text(std::ranges::max(*file_names, {}, get_order))))
+    std::ignore = file_system_->remove_file(witness_path_);
+}
+
+Result<> RestoreDetector::write_witness(const std::string& text) const {
+  const std::filesystem::path temporary_path = witness_path_.string() + ".new";
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(temporary_path));
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_link(temporary_path, text));
+  return file_system_->rename_file(temporary_path, witness_path_);
 }
 
 Result<> RestoreDetector::remove_markers() const {

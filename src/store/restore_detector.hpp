@@ -42,6 +42,8 @@ class RestoreDetector {
   [[nodiscard]] Result<> remove_markers() const;
 
  private:
+  /// Replaces the witness atomically.
+  Result<> write_witness(const std::string& text) const;
   /// Returns the name of the file that has the status of the marker `marker_name`.
   [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;
   [[nodiscard]] Result<> create_marker(const std::string& marker_name) const;
