@@ -6,7 +6,6 @@ from .history import Fault, History, Operation
 # With these, a link or a node still counts as live. An origin that catches up serves, but does not vote.
 NON_BLOCKING_FAULTS = {"mutate", "rebind", "catch_up", "distrust"}
 DATA_LOSS_FAULTS = {"wipe", "rollback", "incremental_restore", "bit_rot", "record_rot"}
-RESTART_FAULTS = {"kill", "terminate", "backup"}
 
 
 def find_faults(history: History, start_s: float, end_s: float) -> list[Fault]:
@@ -89,19 +88,11 @@ def find_reachable_origins(live_links: list[set[str]], start_nodes: set[str]) ->
     return {node for node in reached if node.startswith("origin")}
 
 
-def find_incomplete_origins(history: History, time_s: float, kinds: set[str] = DATA_LOSS_FAULTS) -> set[str]:
-    """Returns the nodes with a fault of `kinds` before `time_s` that are not known to have caught up."""
-    return {loss.target for loss in find_faults(history, 0, time_s) if loss.kind in kinds
+def find_incomplete_origins(history: History, time_s: float) -> set[str]:
+    """Returns the origins that lost data before `time_s`, and are not known to have caught up since."""
+    return {loss.target for loss in find_faults(history, 0, time_s) if loss.kind in DATA_LOSS_FAULTS
             and not any(fault.kind == "catch_up" and fault.target == loss.target
                         and loss.end_s <= fault.start_s and fault.end_s < time_s for fault in history.faults)}
-
-
-def select_voters(history: History, origins: set[str], time_s: float) -> set[str]:
-    """Omits the restarted origins if too few of `origins` are reliable; see docs/name-history.md."""
-    origin_count = len(list_origins(history))
-    restarted = origins & find_incomplete_origins(history, time_s, RESTART_FAULTS)
-    reliable_count = len(origins) - min(len(restarted), (origin_count - 1) // 2)
-    return origins if reliable_count > origin_count - count_majority(history) else origins - restarted
 
 
 def can_commit(history: History, change: Operation) -> bool:
@@ -111,8 +102,7 @@ def can_commit(history: History, change: Operation) -> bool:
     if change.resume_s or (change.kind == "publish" and len(live_targets) < 2):
         return False
     origins = find_reachable_origins(live_links, live_targets)
-    voters = select_voters(history, origins - find_incomplete_origins(history, change.start_s),
-                           change.start_s)
+    voters = origins - find_incomplete_origins(history, change.start_s)
     return origins == list_origins(history) or len(voters) >= count_majority(history)
 
 
@@ -123,7 +113,7 @@ def count_confirming_origins(history: History, read: Operation, settle_time_s: f
     catching_up = {fault.target for fault in find_faults(history, start_s, read.end_s)
                    if fault.kind == "catch_up"}
     non_voters = catching_up | find_incomplete_origins(history, start_s)
-    return max((len(select_voters(history, find_reachable_origins(live_links, {edge}) - non_voters, start_s))
+    return max((len(find_reachable_origins(live_links, {edge}) - non_voters)
                 for edge in read.targets if {"client", edge} in live_links), default=0)
 
 
