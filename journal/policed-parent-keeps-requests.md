@@ -25,6 +25,11 @@ saturated uplink, ahead of all turns.
 The new timing exposed another delay in `FailedUplinkTest`: the retry of a quarantined parent failed 13 generations, whose urgent repetitions then
 held a small object for 6 s. A router now repeats only one generation at a time as urgent.
 
+The first version was incomplete, and its test passed by the luck of one timing. At 50 packets per second the estimate follows the collapse, so no
+request becomes overdue, and the oldest one needs just under 4 s. It stayed for 4.3 to 6.3 s in 11 of 13 timings; an unrelated change exposed that.
+Moving the requests of a hop that is marked as impaired did not help, because this hop is never marked. An answered request now also moves to a full
+window if the rate has fallen below a quarter of that at its start, and it needs longer than the reply timeout. It then completes within 2.3 s in 19 of 19 timings.
+
 ## Cost
 
 Each retry of an impaired link delays one generation by about 0.6 s.

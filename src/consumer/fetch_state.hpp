@@ -323,6 +323,7 @@ struct OutstandingRequest {
   TimePoint answer_time;
   TimePoint ready_time;            ///< Since when it has not waited for the neighbor's upstream.
   uint64_t ready_slice_count = 0;  ///< Of the hop, at `ready_time`.
+  double initial_rate_pps = 0;     ///< Of the hop, at `send_time`.
   State state = State::kSent;
   bool is_urgent = false;
   bool is_expedited = false;

@@ -214,9 +214,13 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     const Duration finish_time = estimate_queue_time(source, queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
+    // An estimate that follows a collapse of the rate explains any time, so no request becomes overdue.
+    const bool has_rate_collapsed = kMaxRateEstimateError * source.get_rate_pps() < request.initial_rate_pps;
+    const Duration max_finish_time =
+        has_rate_collapsed ? std::min(source.get_reply_timeout(), kMaxLinkQueueTime) : kMaxLinkQueueTime;
     const bool is_stuck =
         request.get_overdue_time(now) > Duration{} ||
-        (request.state == OutstandingRequest::State::kAnswered && finish_time > kMaxLinkQueueTime);
+        (request.state == OutstandingRequest::State::kAnswered && finish_time > max_finish_time);
 
     for (NextHop* target : list_hops(*request.fetch)) {
       if (target == &source || has_waiting_request(requests, *request.fetch, target)) continue;

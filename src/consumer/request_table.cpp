@@ -19,6 +19,7 @@ bool RequestTable::send_request(TimePoint now, GenerationFetch& fetch, NextHop& 
                                             .send_time = now,
                                             .ready_time = now,
                                             .ready_slice_count = hop.get_slice_count(),
+                                            .initial_rate_pps = hop.get_rate_pps(),
                                             .is_urgent = interest.is_urgent,
                                             .is_expedited = interest.is_expedited,
                                             .verified_only = interest.verified_only,
