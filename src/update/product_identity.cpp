@@ -71,15 +71,17 @@ bool is_program_entry(const TreeEntry& entry) {
   return entry.type == EntryType::kExecutable || convert_to_lower_case(entry.get_path()).ends_with(".exe");
 }
 
-/// Such tables cannot be installed together, at least on a file system that ignores case.
-bool has_file_at_directory_path(const FileTable& files, const FileTable& other_files) {
+/// Such tables cannot be installed together, if `ignores_case` describes the file system.
+bool has_file_at_directory_path(const FileTable& files, const FileTable& other_files, bool ignores_case) {
+  const auto get_key = [ignores_case](const TreeEntry& entry) {
+    return ignores_case ? convert_to_lower_case(entry.get_path()) : std::string(entry.get_path());
+  };
   PathList directories;
   for (const TreeEntry& entry : other_files.get_entries()) {
-    if (entry.type == EntryType::kDirectory) directories.insert(convert_to_lower_case(entry.get_path()));
+    if (entry.type == EntryType::kDirectory) directories.insert(get_key(entry));
   }
   return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
-    return entry.type != EntryType::kDirectory &&
-           directories.contains(convert_to_lower_case(entry.get_path()));
+    return entry.type != EntryType::kDirectory && directories.contains(get_key(entry));
   });
 }
 
@@ -98,7 +100,7 @@ class FileOverlap {
             get_listed_content(record.files, entry) != get_listed_content(index.files, new_entry));
       } else {
         retired_count_ += index.retired_files.find_entry(entry.get_path()) ? 1 : 0;
-        drops_executable_ |= entry.type == EntryType::kExecutable;
+        drops_executable_ |= is_program_entry(entry);
       }
     }
     for (const TreeEntry& entry : index.files.get_entries()) {
@@ -138,6 +140,8 @@ class FileOverlap {
     return has_lineage() && has_common_majority() && !drops_executable_;
   }
 
+  [[nodiscard]] bool drops_executable() const { return drops_executable_; }
+  [[nodiscard]] bool has_common_executable() const { return has_common_executable_; }
   [[nodiscard]] bool has_common_path() const { return common_count_ > 0; }
   [[nodiscard]] bool has_common_program() const { return has_common_program_ && has_substantial_bytes(); }
 
@@ -237,11 +241,14 @@ std::vector<std::string> list_preceding_names(const std::string& name) {
 
 bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request) {
   const std::string version_pattern = make_name_pattern(request.version_name);
+  const bool has_requested_channel = !request.requested_name.empty() &&
+                                     request.requested_name != request.version_name &&
+                                     record.keys.contains(request.requested_name);
   const auto is_channel_of_version = [&](const std::string& key) {
+    if (has_requested_channel) return key == request.requested_name;
     if (key == request.version_name) return false;
     // "440/stable" is a channel of "440/1.0", also if the request does not name it.
-    return key == request.requested_name ||
-           version_pattern.starts_with(fmt::format("{}/", get_parent_path(key)));
+    return version_pattern.starts_with(fmt::format("{}/", get_parent_path(key)));
   };
   return std::ranges::any_of(record.keys, [&](const std::string& channel) {
     // A channel whose name ends with its number, such as "game/1.2", belongs to a series of versions.
@@ -296,9 +303,13 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
       [&](const ProductRecord& record) {
         if (!has_common_pattern(name, record.keys)) return false;
         const FileOverlap overlap(record, index);
+        // A merged record can have the names of an expansion, and the files of its `--base`.
+        if (overlap.drops_executable() && has_sibling_channel(record, request)) return false;
+        const bool ignores_case = overlap.has_common_executable();
         return overlap.confirms_similar_name() ||
-               (overlap.has_common_program() && (has_file_at_directory_path(record.files, index.files) ||
-                                                 has_file_at_directory_path(index.files, record.files)));
+               (overlap.has_common_program() &&
+                (has_file_at_directory_path(record.files, index.files, ignores_case) ||
+                 has_file_at_directory_path(index.files, record.files, ignores_case)));
       },
       [&](const ProductRecord& record) {
         const FileOverlap overlap(record, index);
