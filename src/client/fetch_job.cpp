@@ -269,7 +269,8 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool is_idle =
       paths_->is_paused() || output_->is_backlogged() || expects_only_record || lookup_->is_running();
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
-  if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming) paths_->handle_idle_fetch(now);
+  if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming && phase_ != Phase::kWaiting)
+    paths_->handle_idle_fetch(now);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
       !resolver_->is_waiting())

@@ -303,7 +303,8 @@ bool DirectoryClient::is_path_current(FaceId face_id) const {
   const auto path = paths_.find(face_id);
   const FaceInfo* face = faces_->find_face(face_id);
   return path != paths_.end() && face != nullptr && face->state == FaceState::kUp && path->second.reply &&
-         path->second.reply->freshness == Freshness::kConfirmed;
+         path->second.reply->freshness == Freshness::kConfirmed &&
+         (path->second.result || path->second.result.error().code == ErrorCode::kNotFound);
 }
 
 ErrorCode DirectoryClient::get_timeout_error_code() const {

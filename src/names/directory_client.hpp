@@ -54,6 +54,7 @@ class DirectoryClient : public FaceListener {
   [[nodiscard]] size_t get_page_count() const { return page_count_; }
 
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
+  /// A server whose reply was rejected does not count.
   [[nodiscard]] bool has_current_path() const;
   [[nodiscard]] bool is_path_current(FaceId face_id) const;
 
