@@ -9,7 +9,7 @@ conflicting paths without case.
 
 **Fix.** A `.exe` file counts only for a conflict with the same spelling, with which the two trees cannot coexist anywhere.
 
-**Not covered.** By reading, the same happens if the common tool has an executable bit.
+**Not covered.** The same happens if the common tool has an executable bit: `expansion_with_common_tool_deletes_game`.
 
 **Cost.** Windows versions without `--base` whose conflict differs in case stay side by side.
 
