@@ -1,9 +1,29 @@
 """Fixtures of the end-to-end tests, which run the built programs on loopback."""
+import shutil
+
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import Network  # noqa: E402
+
+
+def remove_unless_failed(directory, request):
+    """Yields `directory`, and then removes it unless a test has failed. One run writes over 10 GB."""
+    failure_count = request.session.testsfailed
+    yield directory
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    yield from remove_unless_failed(tmp_path, request)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def remove_shared_directories(tmp_path_factory, request):
+    yield from remove_unless_failed(tmp_path_factory.getbasetemp(), request)
 
 
 @pytest.fixture(autouse=True)
