@@ -309,6 +309,17 @@ class ScheduledSwitchTest : public ChannelTest {
     network.run_for(1s);
   }
 
+  void expect_switch_at_the_release() {
+    network.run_for(1min);
+    EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+    const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 2});
+    release_target();
+    EXPECT_EQ(wait_for_manifest(console, 1ms).value().name, kTestName);
+    EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, kTestName);
+    EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 4);
+    EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+  }
+
   ScheduledSwitch scheduled_switch;
 };
 
@@ -318,14 +329,25 @@ TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterAPowerLoss) {
   cluster.restart_origin(1);
   ASSERT_TRUE(cluster.wait_until_voting(1));
   cluster.stop_origin(0);
+  expect_switch_at_the_release();
+}
+
+TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterARestartWithoutTheOther) {
+  cluster.enable_witnesses();
+  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  cluster.restart_origin(1);
+  expect_switch_at_the_release();
+}
+
+TEST_F(ScheduledSwitchTest, HolderThatLosesPowerWithoutTheOtherSwitchesOnceThatIsReplaced) {
+  cluster.enable_witnesses();
+  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  cluster.get_origin(1).disk.cut_power();
+  cluster.restart_origin(1);
   network.run_for(1min);
-  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
-  const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 2});
-  release_target();
-  EXPECT_EQ(wait_for_manifest(console, 1ms).value().name, kTestName);
-  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, kTestName);
-  EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 4);
-  EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
+  EXPECT_EQ(cluster.get_metric(1, "rankcast_origin_voting"), 0);
+  cluster.wipe_origin(0);
+  expect_switch_at_the_release();
 }
 
 TEST_F(ScheduledSwitchTest, LaterChangeCancelsItAlsoOnAnOriginThatWasDown) {

@@ -105,6 +105,15 @@ void OriginCluster::wipe_origin(size_t index) {
   restart_origin(index);
 }
 
+void OriginCluster::enable_witnesses() {
+  for (size_t index = 0; index < origins_.size(); ++index) {
+    origins_[index].options.witness_directory = "/";
+    restart_origin(index);
+    ASSERT_TRUE(wait_until_voting(index));
+    network_.run_for(1s);
+  }
+}
+
 void OriginCluster::isolate_origins() {
   for (size_t index = 0; index < origins_.size(); ++index) {
     origins_[index].options.peers.clear();

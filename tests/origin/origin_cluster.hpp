@@ -72,6 +72,10 @@ class OriginCluster {
   /// Restarts the origin with an empty disk.
   void wipe_origin(size_t index);
 
+  /// Restarts each origin with a witness, as the daemon has. Without one, every restart is like a reboot. The
+  /// witness is an unsynced link on the origin's disk, so cut_power() removes it.
+  void enable_witnesses();
+
   /// Restarts all origins without peers.
   void isolate_origins();
   TestOrigin& get_origin(size_t index) { return origins_.at(index); }

@@ -115,6 +115,20 @@ TEST_F(RemovalTest, VoteOfOneOriginProtectsTheCopyOfAnother) {
   EXPECT_EQ(cluster.purge_uploads(1).value().upload_count, 0);
 }
 
+TEST_F(RemovalTest, FailedPublishCannotTakeEffectAfterAnUnpublishHasFoundNothing) {
+  cluster.enable_witnesses();
+  cluster.isolate_origins();
+  cluster.fail_record_writes(1, ".vote");
+  EXPECT_THAT(cluster.publish_content(Bytes(5), {0, 1}, "/failed"),
+              has_error(ErrorCode::kUnavailable, "may still take effect"));
+  cluster.get_origin(1).disk.set_fault_injector({});
+  cluster.restart_origin(1);
+  for (int run_index = 0; run_index < 2; ++run_index)
+    EXPECT_THAT(cluster.unpublish_name({"/failed"}, {1, 2}),
+                has_error(ErrorCode::kNotFound, "not published"));
+  EXPECT_THAT(cluster.publish_content(Bytes(6), {0, 1}, "/failed"), is_success());
+}
+
 TEST(FailedPublishTest, CannotTakeEffectAfterAnUnpublishHasFoundNothing) {
   // Only publishers connect origin 0 with the others, so the unpublish cannot see its vote.
   OriginCluster cluster(4);
@@ -147,11 +161,11 @@ TEST_F(RemovalTest, UnpublishWorksAfterPublishesHaveFailedOnAFullDisk) {
 }
 
 TEST_F(RemovalTest, FullOriginThatHasMissedManyRecordsVotesForTheUnpublishThatFreesIt) {
+  cluster.enable_witnesses();
   cluster.get_origin(2).disk.set_capacity(cluster.get_origin(2).disk.get_used_bytes());
   for (int index = 0; index < 40; ++index)
     ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, fmt::format("/new/{}", index)), is_success());
   cluster.restart_origin(2);
-  ASSERT_TRUE(cluster.wait_until_voting(2));
   cluster.stop_origin(0);
   ASSERT_THAT(cluster.unpublish_name({kTestName}, {1}), is_success());
   EXPECT_FALSE(cluster.get_origin(2).node->holds_content(manifest.content_id));
