@@ -73,7 +73,6 @@ VALID_HISTORIES = {
                   make_fetch()],
     "last_known_record": [make_publish(), make_unpublish(), make_fetch(), Fault("kill", "parent0", 5),
                           make_query("info", message="warning: outdated")],
-    "reversed_change": [make_publish(**CONTENDED), make_unpublish(start_s=1)],
     "late_effect": [make_publish(), make_unpublish(**AMBIGUOUS), make_fetch(),
                     make_query("list", start_s=12, end_s=13)],
 }
@@ -127,6 +126,7 @@ INVALID_HISTORIES = [
     ("query_progress", [make_publish(), make_query("info", message="warning: outdated")]),
     ("query_progress", [make_query("list", **TIMEOUT)]),
     ("publish_progress", [make_publish(**CONTENDED), make_publish(), make_unpublish()]),
+    ("contended_progress", [make_publish(**CONTENDED), make_unpublish(start_s=1)]),
     ("publish_progress", [make_unpublish(**TIMEOUT)]),
     ("explicit_error", [make_unpublish(exit_code=5, message="error: reason", has_secondary_key=True)]),
     ("explicit_error", [make_publish(), make_fetch(expected_exit_code=4)]),
@@ -175,6 +175,8 @@ def make_console_command(kind, start_s, **changes):
     ("installation", "fetch", 30, {"report": {"name": "/new"}}),
     ("installation", "fetch", 30, {"report": {"name": "/new"}, "files": OLD_FILES | NEW_FILES}),
     ("installation", "commit", 30, {}),
+    ("installation", "fetch", 30, {"report": {"name": "/new"}, "files": NEW_FILES | {"game": "damaged"},
+                                   "changed_paths": ["../game.rankcast/root/game"]}),
     ("whole_version", "recover", 30, {"files": OLD_FILES | {"game": "new"}}),
     ("whole_version", "fetch", 30, {"command": ["--stage"], "files": NEW_FILES}),
     ("user_files", "recover", 30, {"lost_paths": ["save"]}),
@@ -187,6 +189,7 @@ def make_console_command(kind, start_s, **changes):
     ("explicit_error", "fetch", 30, {"exit_code": 4}),
     ("explicit_error", "fetch", 30, {"exit_code": 6}),
     ("explicit_error", "recover", 30, {"exit_code": 7}),
+    ("progress", "fetch", 12, {"name": "/new", "exit_code": 3, "timeout_s": 5, "end_s": 17}),
     ("progress", "fetch", 30, {"exit_code": 3, "end_s": 90})])
 def test_release_checker_judges_a_command(expected_promise, kind, start_s, changes):
     records = [make_publish(name="/old", files=OLD_FILES),

@@ -59,8 +59,9 @@ class Checker:
         checks_by_kind: dict[str, list[Check]] = {
             "fetch": [self.check_integrity, self.check_atomic_output, self.check_not_found,
                       self.check_progress, self.check_time_limits, self.check_resume, self.check_unpublish],
-            "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress],
-            "unpublish": [self.check_publish_progress],
+            "publish": [self.check_two_copies, self.check_immutability, self.check_publish_progress,
+                        self.check_contended_progress],
+            "unpublish": [self.check_publish_progress, self.check_contended_progress],
             "purge": [],
             "info": [self.check_query_progress],
             "list": [self.check_query_progress],
@@ -209,15 +210,22 @@ class Checker:
                 yield "two different contents were confirmed"
 
     def check_publish_progress(self, operation: Operation) -> Iterator[str]:
-        """A publish or unpublish is not unavailable while a majority can vote, even among competing ones.
+        """A publish or unpublish is not unavailable while a majority can vote, even among competing ones."""
+        if not self._has_met_reverse_change(operation):
+            yield from self._check_majority(operation)
 
-        The documented exception is a change that a concurrent command may have completed and reversed.
-        """
+    def check_contended_progress(self, operation: Operation) -> Iterator[str]:
+        """The same for a change that a concurrent command may have completed and reversed."""
+        if self._has_met_reverse_change(operation):
+            yield from self._check_majority(operation)
+
+    def _has_met_reverse_change(self, operation: Operation) -> bool:
         reverse_kind = "unpublish" if operation.kind == "publish" else "publish"
-        if "other publishers have changed the name" in operation.message and any(
-                other.start_s < operation.end_s and other.end_s > operation.start_s
-                for other in self._history.find_operations(reverse_kind, operation.name)):
-            return
+        return "other publishers have changed the name" in operation.message and any(
+            other.start_s < operation.end_s and other.end_s > operation.start_s
+            for other in self._history.find_operations(reverse_kind, operation.name))
+
+    def _check_majority(self, operation: Operation) -> Iterator[str]:
         if (operation.exit_code == EXIT_UNAVAILABLE and operation.timeout_s > self._stall_limit_s
                 and can_commit(self._history, operation) and not self._can_be_untrusted(operation)):
             yield "unavailable although a majority of the origins was reachable"

@@ -7,7 +7,7 @@ from .checker import Check, Checker, Violation
 from .history import (EXIT_CONFLICT, EXIT_LOCAL_ERROR, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_UNTRUSTED,
                       Operation, TreeState)
 from .reachability import list_origins, measure_stall
-from .trees import get_secret
+from .trees import get_installed_path, get_secret
 
 STUDIO_KINDS = ["publish", "unpublish", "release", "channel set"]
 CONSOLE_KINDS = ["fetch", "verify", "list", "commit", "discard", "recover"]
@@ -26,11 +26,24 @@ def find_differences(files: TreeState, expected_files: TreeState) -> set[str]:
 class ReleaseChecker(Checker):
     def measure_stall(self, fetch: Operation) -> float:
         """Returns how long, within the timeout that ended `fetch`, each origin had a live path to it."""
-        if fetch.exit_code != EXIT_UNAVAILABLE or EXIT_NOT_FOUND in self._list_exit_codes(fetch):
-            return 0  # Only a public name must be available without a quorum.
+        if fetch.exit_code != EXIT_UNAVAILABLE or "--wait" in fetch.command or self._can_be_absent(fetch):
+            return 0  # A wait ends at its deadline, and a denial needs a quorum.
         last_part = dataclasses.replace(fetch, start_s=fetch.end_s - fetch.timeout_s)
         origins = list_origins(self._history)
         return min(measure_stall(self._history, last_part, {origin}) for origin in origins)
+
+    def _can_be_absent(self, fetch: Operation) -> bool:
+        """A name under embargo is not absent. Only `--force` withdraws the target of the preload channel."""
+        if fetch.name.endswith("/live"):
+            return False
+        creations = [change for kind in ("publish", "channel set")
+                     for change in self._history.find_operations(kind, fetch.name)]
+        if not any(change.exit_code == 0 and change.end_s < fetch.start_s for change in creations):
+            return True
+        return any(unpublish.start_s < fetch.end_s
+                   and any(unpublish.name in (change.name, *change.command) for change in creations)
+                   for unpublish in self._history.find_operations("unpublish")
+                   if unpublish.name == fetch.name or "--force" in unpublish.command)
 
     def _list_checks(self, kind: str) -> list[Check]:
         if kind in STUDIO_KINDS:
@@ -142,9 +155,10 @@ class ReleaseChecker(Checker):
         earlier = self._list_earlier_operations(operation)
         if can_install(operation):
             return
-        ignored_paths = set(operation.changed_paths)
+        # A first installation that has detected a write after its rename fails, but stays in place.
+        ignored_paths = set(map(get_installed_path, operation.changed_paths))
         if operation.kind == "recover" and earlier and can_install(earlier[0]):
-            ignored_paths.update(earlier.pop(0).changed_paths)
+            ignored_paths.update(map(get_installed_path, earlier.pop(0).changed_paths))
             if any(self._matches_version(operation, name, ignored_paths) for name in self._get_versions()):
                 return
         previous_files = earlier[0].files if earlier else {}

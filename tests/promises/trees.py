@@ -3,6 +3,7 @@ import contextlib
 import hashlib
 import os
 import random
+import re
 import shutil
 from pathlib import Path
 
@@ -42,6 +43,11 @@ def find_readable_secrets(root: Path, names: list[str]) -> list[str]:
             data = bytes(path) + path.read_bytes()
             found.update(name for name in names if get_secret(name).encode() in data)
     return sorted(found)
+
+
+def get_installed_path(relative_path: str) -> str:
+    """Returns the path in the output that `relative_path` gets when a first installation renames `root`."""
+    return re.sub(r"^\.\./[^/]+\.rankcast/root/", "", relative_path)
 
 
 def clear_path(root: Path, path: Path) -> None:
@@ -121,8 +127,9 @@ class Player:
                 self.user_files.pop(os.path.relpath(path, self._output_path), None)
         except OSError:
             return None
-        # A first installation has its last check in `root`, so a write there is one to the output.
-        return os.path.relpath(path, self._output_path).removeprefix(f"../{state_path.name}/root/")
+        relative_path = os.path.relpath(path, self._output_path)
+        # The rename of a first installation may have moved the open file, so that the write was an edit.
+        return relative_path if (state_path / "root").exists() else get_installed_path(relative_path)
 
     def _write_user_file(self, path: Path) -> None:
         temporary_path = self._output_path.with_name("user-file")
