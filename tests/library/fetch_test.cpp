@@ -13,6 +13,7 @@
 #include "rankcast/rankcast.h"
 #include "testbed/import/store_import.hpp"
 #include "tests/library/loopback_origin.hpp"
+#include "tests/library/wait_until.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -20,14 +21,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr const char* kName = "/test/patch";
-
-void wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = get_current_time() + 60s;
-  while (!condition()) {
-    ASSERT_LT(get_current_time(), deadline);
-    std::this_thread::sleep_for(5ms);
-  }
-}
 
 using CFetch = std::unique_ptr<rankcast_fetch, decltype(&rankcast_destroy_fetch)>;
 
