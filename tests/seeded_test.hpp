@@ -7,6 +7,9 @@
 //     EXPECT_GT(utilization, 0.95);             // Must hold for most seeds.
 //   }
 //
+// Only speed and fairness may hold for most seeds. Completion, correct bytes and the factor of 2 are
+// promises.
+//
 // With RANKCAST_SEED_COUNT=N, each of these tests runs the seeds 1 to N and prints every failure.
 #pragma once
 
@@ -16,6 +19,7 @@
 #include <cstdlib>
 #include <functional>
 #include <iostream>
+#include <source_location>
 #include <sstream>
 
 #include "base/random.hpp"
@@ -39,6 +43,14 @@ inline Duration get_test_clock_offset() {
 /// Stands for ASSERT_TRUE in a function that returns a value.
 inline void assert_for_every_seed(bool condition, std::string_view description) {
   ASSERT_TRUE(condition) << description;
+}
+
+/// `rate` must exceed `goal` for most seeds, and half of `ideal_rate` for every seed.
+inline void expect_rate(double rate, double goal, double ideal_rate,
+                        const std::source_location& location = std::source_location::current()) {
+  const testing::ScopedTrace trace(location.file_name(), static_cast<int>(location.line()), "expect_rate");
+  ASSERT_GT(rate, ideal_rate / 2);
+  EXPECT_GT(rate, goal);
 }
 
 struct SeedFailures {

@@ -23,13 +23,20 @@ class EndpointSelectorTest : public FetchFixture {
     network.set_hop_rate_factor(static_cast<size_t>(server.link), rate_mbps / 100);
   }
 
+  /// Like measure_rates(). For every seed, the routers must together send half of `ideal_mbps`.
+  std::vector<double> measure_sustained_rates(Duration duration, double ideal_mbps = 20) {
+    std::vector<double> rates_mbps = measure_rates(duration);
+    expect_rate(rates_mbps[0] + rates_mbps[1], 0, ideal_mbps);
+    return rates_mbps;
+  }
+
   const Server* first;
   const Server* second;
 };
 
 SEEDED_TEST_F(EndpointSelectorTest, StaysWithTheFirstRouterOnAFullLink) {
   start_fetch();
-  EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(19.2), Lt(0.4)));
+  EXPECT_THAT(measure_sustained_rates(15s), ElementsAre(Gt(19.2), Lt(0.4)));
 }
 
 SEEDED_TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
@@ -38,11 +45,11 @@ SEEDED_TEST_F(EndpointSelectorTest, FailsOverAndReturnsToTheRecoveredRouter) {
   network.block_link(first->link);
   network.run_for(2s);
   EXPECT_EQ(fetch->get_path_statistics()[0].router, second->path.remote);
-  EXPECT_GT(measure_rates(2s)[1], 18);
+  EXPECT_GT(measure_sustained_rates(2s)[1], 18);
   network.unblock_link(first->link);
   network.run_for(10s);
-  EXPECT_THAT(measure_rates(2s), ElementsAre(Gt(18), Lt(2)));
-  EXPECT_LT(max_progress_gap, 1s);
+  EXPECT_THAT(measure_sustained_rates(2s), ElementsAre(Gt(18), Lt(2)));
+  ASSERT_LT(max_progress_gap, 1s);
 }
 
 /// The parameter is the time of the failure in ms. It falls into each part of a round, a probe and a
@@ -66,7 +73,7 @@ SEEDED_TEST_F(EndpointSelectorTest, FillsTheLinkWithinTwoSecondsOfASlowdown) {
   network.run_for(12s);
   set_egress_rate(*first, 0.5);
   network.run_for(2s);
-  EXPECT_GT(measure_rates(1s)[1], 18);
+  EXPECT_GT(measure_sustained_rates(1s)[1], 18);
 }
 
 SEEDED_TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsRecovery) {
@@ -74,17 +81,17 @@ SEEDED_TEST_F(EndpointSelectorTest, LeavesACongestedRouterAndReturnsAfterItsReco
   network.run_for(5s);
   set_egress_rate(*first, 0.3);
   network.run_for(4s);
-  EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(0.15), Gt(18)));
+  EXPECT_THAT(measure_sustained_rates(10s), ElementsAre(Lt(0.15), Gt(18)));
   set_egress_rate(*first, 100);
   network.run_for(20s);
-  EXPECT_THAT(measure_rates(5s), ElementsAre(Gt(18), Lt(2)));
+  EXPECT_THAT(measure_sustained_rates(5s), ElementsAre(Gt(18), Lt(2)));
 }
 
 SEEDED_TEST_F(EndpointSelectorTest, FindsAFasterRouterIfTheFirstWasAlwaysSlow) {
   set_egress_rate(*first, 2);
   start_fetch();
   network.run_for(3s);
-  EXPECT_GT(measure_rates(1s)[1], 17);
+  EXPECT_GT(measure_sustained_rates(1s)[1], 17);
 }
 
 SEEDED_TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
@@ -92,7 +99,7 @@ SEEDED_TEST_F(EndpointSelectorTest, AddsUpSlowRoutersAndKeepsBoth) {
   set_egress_rate(*second, 8);
   start_fetch();
   network.run_for(3s);
-  EXPECT_THAT(measure_rates(15s), ElementsAre(Gt(4.8), Gt(7.7)));
+  EXPECT_THAT(measure_sustained_rates(15s, 13), ElementsAre(Gt(4.8), Gt(7.7)));
 }
 
 SEEDED_TEST_F(EndpointSelectorTest, DividesTheRateLimitAmongSlowRouters) {
@@ -101,7 +108,8 @@ SEEDED_TEST_F(EndpointSelectorTest, DividesTheRateLimitAmongSlowRouters) {
   options.rate_limit_bps = 10e6;
   start_fetch();
   network.run_for(3s);
-  const std::vector<double> rates_mbps = measure_rates(10s);
+  const std::vector<double> rates_mbps = measure_sustained_rates(10s, 10);
+  ASSERT_LE(rates_mbps[0] + rates_mbps[1], 10.5);
   EXPECT_NEAR(rates_mbps[0] + rates_mbps[1], 10, 0.5);
 }
 
@@ -113,7 +121,7 @@ class DistantRouterTest : public EndpointSelectorTest {
 SEEDED_TEST_F(DistantRouterTest, MovesToTheNearerRouter) {
   start_fetch();
   network.run_for(8s);
-  EXPECT_THAT(measure_rates(10s), ElementsAre(Lt(1), Gt(18.5)));
+  EXPECT_THAT(measure_sustained_rates(10s), ElementsAre(Lt(1), Gt(18.5)));
 }
 
 class SatelliteRouterTest : public EndpointSelectorTest {
@@ -124,7 +132,7 @@ class SatelliteRouterTest : public EndpointSelectorTest {
 SEEDED_TEST_F(SatelliteRouterTest, KeepsOneRouterIfTheRoundTripExceedsTheStallTimeout) {
   start_fetch();
   network.run_for(20s);
-  EXPECT_THAT(measure_rates(30s), testing::UnorderedElementsAre(Gt(16), Lt(2)));
+  EXPECT_THAT(measure_sustained_rates(30s), testing::UnorderedElementsAre(Gt(16), Lt(2)));
 }
 
 }  // namespace

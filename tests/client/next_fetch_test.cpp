@@ -82,6 +82,7 @@ SEEDED_TEST_F(NextFetchTest, RepeatsControlPacketsUnderBurstLossAsANewConnection
     duration = time_fetch();
   }
   std::ranges::sort(durations);
+  ASSERT_LT(durations[296], 2 * loss_free_duration);
   EXPECT_LT(durations[296], 1.75 * loss_free_duration);
 }
 

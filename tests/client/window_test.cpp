@@ -17,14 +17,16 @@ class WindowTest : public FetchFixture {
 
 SEEDED_TEST_F(WindowTest, FillsALongFastLossyPath) {
   add_path(1000, 300ms, 0.02);
-  EXPECT_GT(measure_steady_rate_mbps(), 1000 / kMaxStretch);
+  expect_rate(measure_steady_rate_mbps(), 1000 / kMaxStretch, 1000);
 }
 
 SEEDED_TEST_F(WindowTest, DeliversAtMostItsLimitPerRoundTrip) {
   add_path(1000, 200ms);
   options.window_limit_bytes = 8 * kGenerationBytes;
   const double limit_mbps = static_cast<double>(options.window_limit_bytes) * 8 / 0.2 / 1e6;
-  EXPECT_NEAR(measure_steady_rate_mbps(), limit_mbps, 0.2 * limit_mbps);
+  const double rate_mbps = measure_steady_rate_mbps();
+  expect_rate(rate_mbps, 0.8 * limit_mbps, limit_mbps);
+  ASSERT_LE(rate_mbps, 1.2 * limit_mbps);
 }
 
 SEEDED_TEST_F(WindowTest, TheSmallestLimitKeepsHalfOfItsRateAtTenPercentLoss) {
@@ -35,7 +37,7 @@ SEEDED_TEST_F(WindowTest, TheSmallestLimitKeepsHalfOfItsRateAtTenPercentLoss) {
   const uint64_t initial_bytes = fetch->get_progress().verified_bytes;
   network.run_for(20s);
   const uint64_t loss_free_bytes = options.window_limit_bytes * (20s / 220ms);
-  EXPECT_GT(fetch->get_progress().verified_bytes - initial_bytes, loss_free_bytes / 2);
+  ASSERT_GT(fetch->get_progress().verified_bytes - initial_bytes, loss_free_bytes / 2);
 }
 
 SEEDED_TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
@@ -46,7 +48,7 @@ SEEDED_TEST_F(WindowTest, TheSmallestLimitSurvivesAFailedPath) {
   network.run_for(2s);
   network.block_link(failing_server.link);
   network.run_for(2s);
-  EXPECT_GT(measure_rates(2s)[0], 18);
+  expect_rate(measure_rates(2s)[0], 18, 20);
 }
 
 }  // namespace

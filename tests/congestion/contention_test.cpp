@@ -70,7 +70,7 @@ class ContentionTest : public testing::Test {
                           fmt::format("utilization {}, drops {}", result.utilization, result.drop_ratio));
     EXPECT_GT(result.utilization, 0.96);
     EXPECT_LE(result.drop_ratio, max_drop_ratio);
-    EXPECT_GT(result.slowest_ratio, min_slowest_ratio);
+    expect_rate(result.slowest_ratio, min_slowest_ratio, min_slowest_ratio);
     return result;
   }
 
@@ -178,9 +178,9 @@ SEEDED_TEST_F(ContentionTest, SendersWithUnsynchronizedClocksDoNotCollapse) {
   bottleneck_.downlink.buffer = 50ms;
   sender_clock_offsets_ = {0ms, 250ms, 520ms, 790ms};
   const GroupResult result = run_group();
-  EXPECT_GT(result.utilization, 0.96);
+  expect_rate(result.utilization, 0.96, 1);
   EXPECT_LE(result.drop_ratio, 1.0 / 3);
-  EXPECT_GT(result.slowest_ratio, 0.3);
+  expect_rate(result.slowest_ratio, 0.3, 0.3);
 }
 
 SEEDED_TEST_F(ContentionTest, SimultaneousGroupWithSmallSharesDoesNotCollapse) {
@@ -204,15 +204,15 @@ class CubicContentionTest : public ContentionTest, public testing::WithParamInte
 SEEDED_TEST_P(CubicContentionTest, OneFaceAndCubicEachKeepAQuarter) {
   face_count_ = 1;
   const GroupResult result = run_group();
-  EXPECT_GT(result.utilization, 0.25);
-  EXPECT_GT(result.cubic_share, 0.25);
+  expect_rate(result.utilization, 0.25, 0.25);
+  expect_rate(result.cubic_share, 0.25, 0.25);
 }
 
 SEEDED_TEST_P(CubicContentionTest, CubicKeepsHalfOfAnEqualShareBesideEightFaces) {
   face_count_ = 8;
   const GroupResult result = run_group();
-  EXPECT_GT(result.utilization, 0.25);
-  EXPECT_GT(result.cubic_share, 0.5 / 9);
+  expect_rate(result.utilization, 0.25, 0.25);
+  expect_rate(result.cubic_share, 0.5 / 9, 0.5 / 9);
 }
 
 INSTANTIATE_TEST_SUITE_P(Queues, CubicContentionTest,

@@ -1,4 +1,5 @@
 // The congestion controller inside real faces, on modelled links.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -12,6 +13,9 @@ namespace {
 
 /// With 10% loss, a lower utilization would more than double the time of a fetch.
 constexpr double kMinUtilizationWithLoss = 0.5 / 0.9;
+
+/// One of two flows starves if it has less of the link.
+constexpr double kStarvationShare = 0.1;
 
 struct Path {
   int rate_mbps = 0;
@@ -31,13 +35,20 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     add_flow(parameters);
     network_.run_for(3s);
   }
-  FlowMeasurement measure_for(Duration duration) {
-    return measure_flow(network_, flow_->get_link(), duration);
+  FlowMeasurement measure_for(Duration duration, double min_utilization = kMinUtilizationWithLoss) {
+    const FlowMeasurement result = measure_flow(network_, flow_->get_link(), duration);
+    assert_for_every_seed(result.utilization > min_utilization,
+                          fmt::format("utilization {} at {} s", result.utilization,
+                                      to_seconds(network_.get_time().time_since_epoch())));
+    return result;
   }
 
   void expect_recovery_within_two_seconds() {
     network_.run_for(2s);
-    EXPECT_GT(measure_for(1s).utilization, 0.9);
+    const double utilization = measure_for(1s, 0).utilization;
+    EXPECT_GT(utilization, 0.9);
+    if (utilization <= kMinUtilizationWithLoss)
+      measure_for(2s);  // Every seed must recover in twice the time.
   }
 
   template <class Competitor>
@@ -55,7 +66,8 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     network_.pause_node(late_host);
     network_.run_for(5s);
     network_.resume_node(late_host);
-    const double share = measure_for(30s).utilization;
+    const double share = measure_for(30s, kStarvationShare).utilization;
+    ASSERT_LT(share, 1 - kStarvationShare);
     // Beside TCP, each side gets at least half of an equal share.
     EXPECT_NEAR(share, 0.49, (std::is_same_v<Competitor, FaceFlow> ? 0.19 : 0.24));
   }
@@ -75,7 +87,6 @@ SEEDED_TEST_P(LinkBehaviorTest, StartUpReachesCapacityWithinOneSecond) {
 SEEDED_TEST_P(LinkBehaviorTest, RandomLossDoesNotReduceTheRate) {
   start_flow(make_link(0.1));
   const FlowMeasurement result = measure_for(20s);
-  ASSERT_GT(result.utilization, kMinUtilizationWithLoss);
   EXPECT_GT(result.utilization, 0.98);
   EXPECT_LT(result.uplink_ratio, 0.01);
   EXPECT_NEAR(flow_->get_estimate().loss_rate, 0.1, 0.03);
@@ -83,9 +94,7 @@ SEEDED_TEST_P(LinkBehaviorTest, RandomLossDoesNotReduceTheRate) {
 
 SEEDED_TEST_P(LinkBehaviorTest, BurstLossDoesNotReduceTheRate) {
   start_flow(make_link(0.1, 8));
-  const double utilization = measure_for(30s).utilization;
-  ASSERT_GT(utilization, kMinUtilizationWithLoss);
-  EXPECT_GT(utilization, 0.93);
+  EXPECT_GT(measure_for(30s).utilization, 0.93);
 }
 
 SEEDED_TEST_P(LinkBehaviorTest, HeavyLossDoesNotCollapseTheRate) {
@@ -218,9 +227,7 @@ SEEDED_TEST_P(LinkBehaviorTest, SlowerPolicersOfOtherFacesDoNotReduceTheRate) {
     other_flows.emplace_back(network_, slower_link, make_congestion_controller, &sender_);
   network_.run_for(3s);
   start_flow(parameters);
-  const double utilization = measure_for(10s).utilization;
-  ASSERT_GT(utilization, kMinUtilizationWithLoss);
-  EXPECT_GT(utilization, 0.95);
+  EXPECT_GT(measure_for(10s).utilization, 0.95);
 }
 
 SEEDED_TEST_P(LinkBehaviorTest, ClockDriftIsNotAQueue) {
@@ -230,9 +237,9 @@ SEEDED_TEST_P(LinkBehaviorTest, ClockDriftIsNotAQueue) {
   for (int step = 0; step < 300; ++step) {
     parameters.downlink.delay += 100us;  // The one-way delay that a drift of 500 ppm adds in each step.
     network_.set_link_parameters(flow_->get_link(), parameters);
-    utilization_sum += measure_for(200ms).utilization;
+    utilization_sum += measure_flow(network_, flow_->get_link(), 200ms).utilization;
   }
-  EXPECT_GT(utilization_sum / 300, 0.97);
+  expect_rate(utilization_sum / 300, 0.97, 1);
 }
 
 SEEDED_TEST_P(LinkBehaviorTest, RecoversAfterAnOutage) {
@@ -274,6 +281,7 @@ SEEDED_TEST(StartupTest, LinkThatIsTooFastForDispersionIsFullAfterEightRoundTrip
   FaceFlow flow(network, make_symmetric_link(1000, 80ms), make_congestion_controller, &sender);
   network.run_for(640ms);
   EXPECT_GT(measure_flow(network, flow.get_link(), 160ms).utilization, 0.75);
+  ASSERT_GT(measure_flow(network, flow.get_link(), 400ms).utilization, 0.5);
 }
 
 SEEDED_TEST(LinkRateTest, JitterOnAGigabitLinkIsNotARateChange) {
@@ -283,7 +291,7 @@ SEEDED_TEST(LinkRateTest, JitterOnAGigabitLinkIsNotARateChange) {
   parameters.downlink.jitter = 1ms;
   FaceFlow flow(network, parameters);
   network.run_for(1s);
-  EXPECT_GT(measure_flow(network, flow.get_link(), 2s).utilization, 0.99);
+  expect_rate(measure_flow(network, flow.get_link(), 2s).utilization, 0.99, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, LinkBehaviorTest, testing::Values(Path{100, 20}, Path{30, 60}, Path{5, 40}),

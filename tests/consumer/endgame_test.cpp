@@ -8,13 +8,20 @@ constexpr size_t kEndgameContentBytes = 10'000'000;
 /// The path of 100 Mbit/s and 20 ms alone needs 0.83 s for the packets, and 0.1 s to connect and start.
 constexpr Duration kSinglePathTime = 960ms;
 
-using EndgameTest = ConsumerTest;
+class EndgameTest : public ConsumerTest {
+ protected:
+  /// Most seeds must finish within `duration`, and every seed within twice that.
+  void expect_content_within(Duration duration) {
+    EXPECT_TRUE(wait_for_content(duration));
+    ASSERT_TRUE(wait_for_content(duration));
+  }
+};
 
 SEEDED_TEST_F(EndgameTest, SlowPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   add_server(0.5, 20ms);
   request_content(kEndgameContentBytes);
-  EXPECT_TRUE(wait_for_content(kSinglePathTime));
+  expect_content_within(kSinglePathTime);
   EXPECT_LT(get_rank_waste(), 0.005);
 }
 
@@ -22,7 +29,7 @@ SEEDED_TEST_F(EndgameTest, DistantLossyPathDoesNotDelayTheFetch) {
   add_server(100, 20ms);
   const MemoryServer& distant_server = add_server(20, 400ms, 0.1);
   request_content(kEndgameContentBytes);
-  EXPECT_TRUE(wait_for_content(kSinglePathTime));
+  expect_content_within(kSinglePathTime);
   EXPECT_FALSE(distant_server.interests.empty());
   EXPECT_LT(get_rank_waste(), 0.005);
 }
@@ -33,13 +40,13 @@ SEEDED_TEST_F(EndgameTest, PathThatFailsNearTheEndIsReplacedBeforeItsTimeout) {
   request_content(kEndgameContentBytes);
   network_.run_for(800ms);
   network_.block_link(failing_server.link);
-  EXPECT_TRUE(wait_for_content(300ms));
+  expect_content_within(300ms);
 }
 
 SEEDED_TEST_F(EndgameTest, LossFreePathReceivesNoRedundantSlice) {
   add_server(100, 20ms);
   request_content(kEndgameContentBytes);
-  EXPECT_TRUE(wait_for_content(kSinglePathTime));
+  expect_content_within(kSinglePathTime);
   network_.run_for(100ms);
   EXPECT_EQ(consumer_.get_counters().slices_non_innovative, 0);
 }

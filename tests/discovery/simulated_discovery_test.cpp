@@ -2,9 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "discovery/router_drain_node.hpp"
-#include "testbed/simulator/simulated_run.hpp"
 #include "testbed/simulator/simulation.hpp"
-#include "tests/seeded_test.hpp"
+#include "tests/simulator/seeded_run.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -42,6 +41,10 @@ SimulatedRun simulate_discovery(const std::string& text) {
   return simulate_text(text, {.payload_mode = PayloadMode::kOmitted});
 }
 
+double count_unexpected_results(const Scenario& scenario, const RunRecord& record) {
+  return evaluate_run(scenario, record).get_sorted_samples("unexpected_result_count").at(0);
+}
+
 /// Runs for `duration`, and returns the total Mbit/s on the egress links of these edge routers.
 double measure_egress_mbps(Network& network, const std::vector<size_t>& router_indices, Duration duration) {
   const auto count_packets = [&] {
@@ -57,6 +60,7 @@ double measure_egress_mbps(Network& network, const std::vector<size_t>& router_i
 
 SEEDED_TEST(SimulatedDiscoveryTest, ConsolesSpreadOverTheirRegion) {
   const SimulatedRun run = simulate_discovery(make_scenario_text(22, 20));
+  assert_fetches_succeed(run, "fair_stretch");
   EXPECT_LT(run.get_metric("fair_stretch"), 1.15) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
   EXPECT_LT(run.get_metric("non_innovative_ratio", Statistic::kMean), 0.005);
@@ -100,6 +104,7 @@ TEST(SimulatedDiscoveryTest, ReturnsToTheBootstrapRouterIfTheReferredOnesAreUnre
 SEEDED_TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
   const SimulatedRun run = simulate_discovery(make_scenario_text(
       3, 40, "action = 'crash', regions = [0], at_s = 4, duration_s = 6", kFirstRegionKeys));
+  assert_fetches_succeed(run, "fair_stretch");
   EXPECT_LT(run.get_metric("fair_stretch"), 1.15) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0.1), testing::Lt(0.4)));
 }
@@ -109,6 +114,7 @@ SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionDoNotFetchFromTheBootst
   const std::string faults = R"(action = "crash", indices = [2], at_s = 0},
     {group = "edge", action = "set_rate", regions = [1], egress = true, rate_multiplier = 0.15, at_s = 0)";
   const SimulatedRun run = simulate_discovery(make_scenario_text(16, 10, faults));
+  ASSERT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
 }
 
@@ -124,6 +130,7 @@ SEEDED_TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecon
     simulation.get_network().run_for(20s);
     for (int count = 0; count < 5; ++count)
       EXPECT_GT(measure_egress_mbps(simulation.get_network(), {2}, 2s), 14) << action;
+    ASSERT_EQ(count_unexpected_results(scenario, simulation.run_to_end()), 0) << action;
   }
 }
 
@@ -152,6 +159,7 @@ SEEDED_TEST(SimulatedDiscoveryTest, DrainEmptiesARouterWithoutLoweringTheGoodput
 
   // The random probes of the two runs differ, which alone changes a time by up to 0.3 s.
   const RunRecord& record = simulation.run_to_end();
+  ASSERT_EQ(count_unexpected_results(scenario, record), 0);
   const SimulatedRun control = simulate_discovery(text);
   for (size_t index = 0; index < record.clients.size(); ++index)
     EXPECT_LT(record.clients[index].end_s - control.record.clients[index].end_s, 0.6);

@@ -1,8 +1,7 @@
 // Whole fetches of many consoles on one router, against their fair times.
 #include <gtest/gtest.h>
 
-#include "testbed/simulator/simulated_run.hpp"
-#include "tests/seeded_test.hpp"
+#include "tests/simulator/seeded_run.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -28,7 +27,7 @@ access = {{uplink_mbps = 10, rtt_ms = [20, 150], {}}}
 )",
                                                      get_test_seed(), egress_mbps, access_keys),
                                          {.payload_mode = PayloadMode::kOmitted});
-  assert_for_every_seed(run.get_metric("unexpected_result_count") == 0, run.summary);
+  assert_fetches_succeed(run, "fair_stretch");
   return run.evaluation.get_sorted_samples("fair_stretch").back();
 }
 

@@ -1,14 +1,13 @@
 #include <gtest/gtest.h>
 
-#include "testbed/simulator/simulated_run.hpp"
-#include "tests/seeded_test.hpp"
+#include "tests/simulator/seeded_run.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
 /// Two edge routers share two parents. Each console can receive 50 Mbit/s.
 SimulatedRun simulate_two_parents(int backbone_mbps) {
-  return simulate_text(fmt::format(R"(schema_version = 1
+  SimulatedRun run = simulate_text(fmt::format(R"(schema_version = 1
 seed = {1}
 link_classes.backbone = {{downlink_mbps = {0}, uplink_mbps = {0}, rtt_ms = 20}}
 link_classes.access = {{downlink_mbps = 50, uplink_mbps = 10, rtt_ms = 20}}
@@ -19,8 +18,10 @@ links = [{{downstream = "core", upstream = "origin", link_class = "backbone"}},
 content = [{{name = "patch", size_bytes = 50_000_000}}]
 client_groups = [{{name = "console", count = 6, content = "patch", interfaces = [
   {{link_class = "access", router_group = "edge"}}]}}])",
-                                   backbone_mbps, get_test_seed()),
-                       {.payload_mode = PayloadMode::kOmitted});
+                                               backbone_mbps, get_test_seed()),
+                                   {.payload_mode = PayloadMode::kOmitted});
+  assert_fetches_succeed(run, "stretch");
+  return run;
 }
 
 SEEDED_TEST(ParentAffinityTest, ParentsWithSpareCapacityFetchDifferentGenerations) {

@@ -9,6 +9,8 @@
 namespace rankcast::testbed {
 namespace {
 
+constexpr double kLinkMbps = 20;
+
 /// IP Mbit/s that pass the filter towards the clients.
 struct TransportRates {
   double udp_mbps = 0;
@@ -50,10 +52,18 @@ policed = {{downlink_mbps = 200, uplink_mbps = 20, rtt_ms = 2, policer_mbps = 20
 
   /// Returns the time until a whole second has over 17 Mbit/s of `transport`, or kTimeout.
   Duration wait_for_full_rate(TransportRate transport) {
-    constexpr Duration kTimeout = 60s;
+    constexpr Duration kTimeout = 300s;  // A probe that misses a shaper is repeated after a minute.
     Duration duration{};
     while (duration < kTimeout && measure_rates(1s).*transport <= 17) duration += 1s;
+    assert_for_every_seed(duration < kTimeout, "the fetch reaches its full rate");
     return duration;
+  }
+
+  /// Returns the rate of TCP. For every seed, both transports must together fill half of the link.
+  double measure_tcp_beside_udp_mbps(Duration duration) {
+    const TransportRates rates = measure_rates(duration);
+    expect_rate(rates.udp_mbps + rates.tcp_mbps, 0, kLinkMbps);
+    return rates.tcp_mbps;
   }
 
   void impair_udp(const DirectionParameters& parameters) { udp_filter_.set_parameters(parameters); }
@@ -91,8 +101,8 @@ policed = {{downlink_mbps = 200, uplink_mbps = 20, rtt_ms = 2, policer_mbps = 20
 
 SEEDED_TEST_F(TcpFallbackTest, ReceivesDataWithinOneSecondWithoutUdp) {
   start_fetch("{router_group = 'edge', link_class = 'blocked', router_count = 8}");
-  EXPECT_GT(measure_rates(1s).tcp_mbps, 1);
-  EXPECT_GT(measure_rates(10s).tcp_mbps, 18);
+  ASSERT_GT(measure_rates(1s).tcp_mbps, 1);
+  expect_rate(measure_rates(10s).tcp_mbps, 18, kLinkMbps);
 }
 
 SEEDED_TEST_F(TcpFallbackTest, MixesBothTransports) {
@@ -100,8 +110,8 @@ SEEDED_TEST_F(TcpFallbackTest, MixesBothTransports) {
       "{router_group = 'edge', link_class = 'blocked'}, {router_group = 'edge', link_class = 'open'}");
   measure_rates(2s);
   const TransportRates rates = measure_rates(4s);
-  EXPECT_GT(rates.udp_mbps, 18);
-  EXPECT_GT(rates.tcp_mbps, 18);
+  expect_rate(rates.udp_mbps, 18, kLinkMbps);
+  expect_rate(rates.tcp_mbps, 18, kLinkMbps);
 }
 
 SEEDED_TEST_F(TcpFallbackTest, KeepsTheByteBudget) {
@@ -113,7 +123,7 @@ SEEDED_TEST_F(TcpFallbackTest, KeepsTheByteBudget) {
 
 SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpOnAFullLink) {
   start_fetch();
-  EXPECT_LT(measure_rates(30s).tcp_mbps, 0.3);
+  EXPECT_LT(measure_tcp_beside_udp_mbps(30s), 0.3);
 }
 
 SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
@@ -121,7 +131,7 @@ SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpOnASharedLink) {
       "{router_group = 'edge', zipf_exponent = 100, link_class = 'open', shared_link_class = 'cell', "
       "clients_per_shared_link = 8}",
       8);
-  EXPECT_LT(measure_rates(40s).tcp_mbps, 0.1);
+  EXPECT_LT(measure_tcp_beside_udp_mbps(40s), 0.1);
 }
 
 SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpBehindASharedPolicer) {
@@ -129,7 +139,7 @@ SEEDED_TEST_F(TcpFallbackTest, StaysWithUdpBehindASharedPolicer) {
       "{router_group = 'edge', zipf_exponent = 100, link_class = 'open', shared_link_class = 'policed', "
       "clients_per_shared_link = 8}",
       8);
-  EXPECT_LT(measure_rates(40s).tcp_mbps, 0.3);
+  EXPECT_LT(measure_tcp_beside_udp_mbps(40s), 0.3);
 }
 
 SEEDED_TEST_F(TcpFallbackTest, FallsBackFromAShaperThatPassesWholeBursts) {
@@ -152,7 +162,7 @@ SEEDED_TEST_P(ImpairedUdpTest, FallsBackAtTheStart) {
   impair_udp(get_impairment());
   start_fetch();
   measure_rates(7s);
-  EXPECT_GT(measure_rates(5s).tcp_mbps, 17);
+  expect_rate(measure_rates(5s).tcp_mbps, 17, kLinkMbps);
 }
 
 SEEDED_TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
@@ -161,10 +171,11 @@ SEEDED_TEST_P(ImpairedUdpTest, FallsBackDuringAFetchAndReturns) {
   measure_rates(1s);  // The first probe can start.
   impair_udp(get_impairment());
   measure_rates(4s);
-  EXPECT_GT(measure_rates(10s).tcp_mbps, 17);
+  expect_rate(measure_rates(10s).tcp_mbps, 17, kLinkMbps);
   impair_udp({});
   measure_rates(10s);
   const TransportRates rates = measure_rates(3s);
+  expect_rate(rates.udp_mbps + rates.tcp_mbps, 18, kLinkMbps);
   EXPECT_GT(rates.udp_mbps, 18);
   EXPECT_LT(rates.tcp_mbps, 0.5);  // One short probe.
 }
@@ -182,7 +193,7 @@ SEEDED_TEST_P(ShapedUdpTest, FallsBackAtTheStartAndStays) {
   start_fetch();
   EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::tcp_mbps)), 10);
   const TransportRates rates = measure_rates(60s);
-  EXPECT_GT(rates.tcp_mbps + rates.udp_mbps, 18.5);
+  expect_rate(rates.tcp_mbps + rates.udp_mbps, 18.5, kLinkMbps);
 }
 
 SEEDED_TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
@@ -193,7 +204,7 @@ SEEDED_TEST_P(ShapedUdpTest, FallsBackDuringAFetchAndReturns) {
   measure_rates(20s);
   impair_udp({});
   EXPECT_LE(to_seconds(wait_for_full_rate(&TransportRates::udp_mbps)), 20);
-  EXPECT_LT(measure_rates(10s).tcp_mbps, 0.3);
+  EXPECT_LT(measure_tcp_beside_udp_mbps(10s), 0.3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, ShapedUdpTest, testing::Values(1, 3, 7));
