@@ -12,13 +12,19 @@ The condition for a new epoch counts the snapshot as an intact store. The manual
 
 ## Fix
 
-Open. The manual again tells the operator to mark every snapshot, which avoids it.
+- The condition counts only reliable stores, as the condition for catching up does. This covers a snapshot after a reboot.
+- The witness has the serial number of the marker. A store of the same fingerprint with a lower one has gone back, and counts as restored. Without a reboot, this
+  also covers snapshots of any number of origins.
+
+## Cost
+
+Sequence numbers also skip ahead if one of three origins reboots while another loses its disk. No client depends on consecutive numbers.
 
 ## Rejected options and wrong guesses
 
-Deducting the possible snapshots while any store is lost passed the case, but failed `ChannelTest.VersionsStayConsecutiveWhileAReadQuorumOfStoresIsIntact`: a reboot beside a
-disk replacement would start an epoch too. Not tried: treating a store as restored if a witness with its fingerprint names a later marker.
+The first half was once rejected, because it failed `ChannelTest.VersionsStayConsecutiveWhileAReadQuorumOfStoresIsIntact`. That test restarted origins without witnesses,
+which to the origins is the same as this bug. It now keeps their witnesses, as a restart of real processes does.
 
 ## Tests
 
-The case, as an expected failure.
+The case, `WitnessTest` and `ChannelTest.VersionExceedsThoseThatARebootIntoASnapshotAndALostDiskHaveLost`.

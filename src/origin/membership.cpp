@@ -163,10 +163,10 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   // The origins that have not restarted yet still count one that the operator has retired.
   const bool reaches_all_remaining_origins =
       record_.origin_count < previous_origin_count_ && reports.size() == record_.origin_count;
+  const size_t reliable_count = intact_count - (reaches_all_remaining_origins ? 0 : snapshot_count);
   // Either a report comes from every majority that has committed something, or no other store is left.
   const bool has_every_commit =
-      intact_count - (reaches_all_remaining_origins ? 0 : snapshot_count) >= get_read_quorum(origin_count) ||
-      reports.size() == origin_count;
+      reliable_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
   if (!has_every_commit || reports.size() < get_majority(origin_count)) {
     wait_reason_ =
         fmt::format("it reaches {} of {} origins, of which {} have an intact store and {} have caught up",
@@ -175,7 +175,7 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   }
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
-  if (intact_count < get_read_quorum(std::max(origin_count, previous_origin_count_)) &&
+  if (reliable_count < get_read_quorum(std::max(origin_count, previous_origin_count_)) &&
       has_history(reports)) {
     spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
     // Publishers take the epoch from the round. No name changes often enough to overtake the clock.

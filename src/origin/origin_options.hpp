@@ -20,7 +20,7 @@ struct OriginOptions {
   std::vector<SocketAddress> peers;
   std::filesystem::path store_directory;
 
-  /// A directory in memory for the store's witness; see RestoreDetector. If it is empty, there is none.
+  /// A directory in memory for the store's witness; see Witness. If it is empty, there is none.
   std::filesystem::path witness_directory;
   uint16_t origin_count = 0;  ///< 0 if unknown.
   std::string label;          ///< Shown in listings, such as the listen address.

@@ -177,6 +177,7 @@ void Proposer::finish_call(TimePoint now) {
 
 void Proposer::finish_prepare(TimePoint now) {
   prepared_origin_count_ = call_->get_origin_count();
+  prepared_channel_names_ = list_channel_names();
   prepared_holder_ids_.clear();
   for (const auto& [report, result] : call_->list_answers()) {
     for (const ContentId& content_id : result.stored_content_ids)
@@ -193,6 +194,13 @@ void Proposer::finish_accept() {
       return;
     }
   }
+  // A `channel set` can have ended since the prepare, without having met the vote that this ballot completes.
+  if (is_foreign_withdrawal(proposal_) &&
+      !std::ranges::includes(prepared_channel_names_, list_channel_names())) {
+    late_channel_names_ = list_channel_names();
+    start_ballot();
+    return;
+  }
   start_commit(must_commit_on_others() ? Phase::kCommittingOnOthers : Phase::kCommitting);
 }
 
@@ -208,12 +216,24 @@ void Proposer::choose_proposal(TimePoint now) {
   if (!options_.choose_change && !must_complete_vote()) {
     finish_read(now, {});
   } else if (pending && !is_own_vote) {
-    start_accept(requires_all_origins() ? make_cancellation(*pending) : pending->proposal);
+    decide_foreign_vote(now, *pending);
   } else if (own_proposal_ && !retraction_reason_ && skipped_number == 0) {
     start_accept(make_neutral_record());
   } else {
     propose_change(now, skipped_number);
   }
+}
+
+void Proposer::decide_foreign_vote(TimePoint now, const Vote& vote) {
+  if (requires_all_origins()) {
+    start_accept(make_cancellation(vote));
+    return;
+  }
+  // Completing a withdrawal breaks the same channels as proposing one.
+  const Result<> result = is_foreign_withdrawal(vote.proposal) && options_.check_channels
+                              ? options_.check_channels(get_records(), list_channel_names())
+                              : Result<>{};
+  result ? start_accept(vote.proposal) : finish_read(now, result);
 }
 
 bool Proposer::discard_outdated_proposal() {
@@ -295,7 +315,7 @@ RecordSet Proposer::get_resulting_records() const {
 }
 
 std::set<std::string> Proposer::list_channel_names() const {
-  std::set<std::string> channel_names;
+  std::set<std::string> channel_names = late_channel_names_;
   for (const auto& [report, result] : call_->list_answers())
     channel_names.insert(result.channel_names.begin(), result.channel_names.end());
   return channel_names;
@@ -356,11 +376,15 @@ bool Proposer::has_vote_without_content() const {
   });
 }
 
+bool Proposer::is_foreign_withdrawal(const NameRecord& proposal) const {
+  const auto manifest = get_records().find_manifest({options_.name});
+  return proposal.get_manifest() == nullptr && !is_own_proposal(proposal) && manifest &&
+         !manifest->is_embargoed();
+}
+
 bool Proposer::has_vote_against_channel() const {
   const std::optional<Vote> pending = find_pending_vote();
-  const auto manifest = get_records().find_manifest({options_.name});
-  return pending && pending->proposal.get_manifest() == nullptr && !is_own_proposal(pending->proposal) &&
-         manifest && !manifest->is_embargoed() && !list_channel_names().empty();
+  return pending && is_foreign_withdrawal(pending->proposal) && !list_channel_names().empty();
 }
 
 NameRecord Proposer::make_neutral_record() const {
@@ -377,6 +401,7 @@ NameRecord Proposer::make_cancellation(const Vote& vote) const {
 bool Proposer::requires_all_origins() const {
   if (phase_ != Phase::kPreparing || !(has_vote_without_content() || has_vote_against_channel()))
     return false;
+  if (has_vote_against_channel() && !options_.check_channels) return true;
   const auto is_refusal = [](const QuorumCall::Answer& answer) {
     return answer.result.outcome >= VoteOutcome::kUnavailable;
   };

@@ -33,9 +33,9 @@ struct ProposerOptions {
   /// if an origin has a record or vote that withdraws its target.
   bool is_channel_set = false;
 
-  /// If set, runs before the first proposal and before its commit, with the channels that some origin shows
-  /// as pointing to the name. Those include every one that a majority has accepted. An error ends the
-  /// operation.
+  /// If set, runs before the first proposal, before its commit and before the completion of another
+  /// publisher's withdrawal, with the channels that some origin shows as pointing to the name. Those include
+  /// every one that a majority has accepted. An error ends the operation.
   std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
 };
 
@@ -104,6 +104,9 @@ class Proposer final : private RoutingDelegate {
   void finish_accept();
   void choose_proposal(TimePoint now);
 
+  /// Completes or cancels the unfinished `vote` of another publisher.
+  void decide_foreign_vote(TimePoint now, const Vote& vote);
+
   /// Returns false if it has started to commit the own proposal, which another publisher has completed.
   bool discard_outdated_proposal();
   void propose_change(TimePoint now, uint64_t skipped_number);
@@ -133,6 +136,9 @@ class Proposer final : private RoutingDelegate {
 
   /// Returns whether another publisher has left a vote on a content that no prepared origin stores.
   [[nodiscard]] bool has_vote_without_content() const;
+
+  /// Returns whether `proposal` is another publisher's, and withdraws a public content.
+  [[nodiscard]] bool is_foreign_withdrawal(const NameRecord& proposal) const;
 
   /// Returns whether another publisher has left a vote to withdraw the public target of a channel. The
   /// `channel set` may have missed that vote.
@@ -167,6 +173,8 @@ class Proposer final : private RoutingDelegate {
   std::vector<NodeId> holder_ids_;
   std::map<ContentId, std::set<NodeId>>
       prepared_holder_ids_;  ///< According to the grants of the last prepare.
+  std::set<std::string> prepared_channel_names_;
+  std::set<std::string> late_channel_names_;  ///< An accept has shown them, and the next prepare may not.
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
 

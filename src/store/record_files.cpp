@@ -54,12 +54,14 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
   }
   const auto file_names = list_record_files();
   RANKCAST_RETURN_IF_ERROR(file_names);
+  const Digest new_fingerprint = compute_sha256(new_store_id.bytes);
   const Result<int64_t> record_count_change =
-      restore_detector_.load_fingerprint(compute_sha256(new_store_id.bytes), file_names->size());
+      restore_detector_.load_fingerprint(new_fingerprint, file_names->size());
   RANKCAST_RETURN_IF_ERROR(record_count_change);
-  has_witness_ = !witness_directory.empty() &&
-                 restore_detector_.load_witness(witness_directory /
-                                                ("rankcast-" + to_string(std::get<StoreId>(*identity))));
+  has_witness_ =
+      !witness_directory.empty() &&
+      restore_detector_.load_witness(
+          witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
   has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
                             (!restore_detector_.is_intact() && !file_names->empty());
   if (!restore_detector_.is_intact() || *record_count_change != 0) {

@@ -31,7 +31,7 @@ enum class SpareUse : uint8_t {
   kUnlimited,  ///< The record withdraws one that the store has, so it returns what it takes.
 };
 
-/// It has no mutable state. Calls that change files must not run concurrently with each other.
+/// Calls that change files must not run concurrently with each other.
 class RecordFiles {
  public:
   RecordFiles(FileSystem& file_system, std::filesystem::path store_directory)

@@ -26,10 +26,6 @@ Marker find_newest_marker(const std::vector<std::string>& file_names) {
   return newest;
 }
 
-std::string make_witness_text(const std::string& marker_file_name) {
-  return format_hex(compute_sha256(as_byte_span(marker_file_name)));
-}
-
 }  // namespace
 
 Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count) {
@@ -58,7 +54,6 @@ Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint,
 Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   const auto old_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(old_names);
-  const bool has_witness = !witness_path_.empty() && file_system_->read_link(witness_path_);
   const Marker newest = find_newest_marker(*old_names);
   const std::string marker_name =
       fmt::format("{}-{}-{}", format_hex(fingerprint_), newest.serial_number + 1,
@@ -69,39 +64,44 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
     return result;
   }
   // The previous marker stays until then, so a process that is killed in between still matches its witness.
-  if (has_witness) create_witness();
+  update_witness();
   return remove_files(*old_names);
 }
 
-bool RestoreDetector::load_witness(std::filesystem::path witness_path) {
-  witness_path_ = std::move(witness_path);
-  const Result<std::string> text = file_system_->read_link(witness_path_);
+bool RestoreDetector::load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint) {
+  witness_ = std::make_shared<Witness>(*file_system_, witness_path.string(), new_fingerprint);
   const auto file_names = file_system_->list_directory(directory_);
-  // A link that this process cannot replace, such as another user's, may have missed later writes.
-  if (is_intact_ && text && file_names && std::ranges::count(*file_names, *text, make_witness_text) > 0 &&
-      write_witness(*text))
-    return true;
-  std::ignore = file_system_->remove_file(witness_path_);
-  return false;
+  if (is_intact_ && file_names && witness_->has_later_marker(get_position(*file_names))) {
+    // The link stays until the new fingerprint is stored, so that a restart detects the same.
+    is_intact_ = false;
+    fingerprint_ = new_fingerprint;
+    return false;
+  }
+  const bool has_proof = is_intact_ && file_names &&
+                         std::ranges::any_of(*file_names, std::bind_front(&Witness::has_proof, witness_));
+  if (has_proof) witness_->enable_proof();
+  update_witness();
+  return has_proof;
 }
 
 void RestoreDetector::create_witness() const {
-  if (witness_path_.empty()) return;
-  // Without a witness, the next start only needs more origins to catch up.
-  const auto file_names = file_system_->list_directory(directory_);
+  if (witness_) witness_->enable_proof();
+  update_witness();
+}
+
+void RestoreDetector::update_witness() const {
+  if (witness_)
+    witness_->write_link(
+        get_position(file_system_->list_directory(directory_).value_or(std::vector<std::string>())));
+}
+
+MarkerPosition RestoreDetector::get_position(const std::vector<std::string>& file_names) const {
+  if (file_names.empty()) return {.fingerprint = fingerprint_};
   const auto get_order = [](const std::string& file_name) {
     return std::pair(find_newest_marker({file_name}), file_name);
   };
-  if (!file_names || file_names->empty() ||
-      !write_witness(make_witness_text(std::ranges::max(*file_names, {}, get_order))))
-    std::ignore = file_system_->remove_file(witness_path_);
-}
-
-Result<> RestoreDetector::write_witness(const std::string& text) const {
-  const std::filesystem::path temporary_path = witness_path_.string() + ".new";
-  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(temporary_path));
-  RANKCAST_RETURN_IF_ERROR(file_system_->create_link(temporary_path, text));
-  return file_system_->rename_file(temporary_path, witness_path_);
+  return {fingerprint_, find_newest_marker(file_names).serial_number,
+          std::ranges::max(file_names, {}, get_order)};
 }
 
 Result<> RestoreDetector::remove_markers() const {

@@ -4,13 +4,10 @@
 // a second file. A restore must create the backup's marker again, and no tool can preserve those two values.
 // The marker's name also has the number of records, which shows whether any have been deleted.
 //
-// A snapshot of the device preserves all of that. The witness, a link outside the store that does not survive
-// a reboot, names the latest marker, and so proves after a restart of the process that the store has not gone
-// back.
+// A snapshot of the device preserves all of that, and only the Witness shows it.
 #pragma once
 
-#include "base/digest.hpp"
-#include "base/file_system.hpp"
+#include "store/witness.hpp"
 
 namespace rankcast {
 
@@ -30,9 +27,9 @@ class RestoreDetector {
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
-  /// Call it after load_fingerprint(). Returns whether the witness names a marker of the store, and otherwise
-  /// removes it.
-  bool load_witness(std::filesystem::path witness_path);
+  /// Call it after load_fingerprint(), with the same `new_fingerprint`, which it takes if the witness shows
+  /// that the store has gone back. Returns whether the witness proves that it has not.
+  bool load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint);
 
   /// Call it once the store has all that its origin has acknowledged. replace_marker() keeps the witness
   /// current.
@@ -42,8 +39,8 @@ class RestoreDetector {
   [[nodiscard]] Result<> remove_markers() const;
 
  private:
-  /// Replaces the witness atomically.
-  Result<> write_witness(const std::string& text) const;
+  [[nodiscard]] MarkerPosition get_position(const std::vector<std::string>& file_names) const;
+  void update_witness() const;
   /// Returns the name of the file that has the status of the marker `marker_name`.
   [[nodiscard]] Result<std::string> get_status_file_name(const std::string& marker_name) const;
   [[nodiscard]] Result<> create_marker(const std::string& marker_name) const;
@@ -51,7 +48,7 @@ class RestoreDetector {
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
-  std::filesystem::path witness_path_;  ///< Empty if the origin keeps no witness.
+  std::shared_ptr<Witness> witness_;  ///< Null if the origin keeps no witness.
   Digest fingerprint_{};
   bool is_intact_ = false;
 };

@@ -30,6 +30,26 @@ class ChannelTest : public testing::Test, public ReleaseFixture {
     return make_channel_request(kChannel, {target_name}, records, 1, kTestPrivateKey);
   }
 
+  /// From now on, a restart of an origin is not a reboot. A snapshot of a disk includes its witness.
+  void keep_witnesses() {
+    for (const size_t index : all_origins) {
+      cluster.get_origin(index).options.witness_directory = "/var";
+      cluster.restart_origin(index);
+      ASSERT_TRUE(cluster.wait_until_voting(index));
+    }
+    network.run_for(1s);
+  }
+
+  static NameChangeRequest make_unforced_unpublish_request(const std::string& name) {
+    NameChangeRequest request = make_unpublish_request({name}, 2, kTestPrivateKey);
+    request.proposer_options.check_channels = [](const RecordSet& /*records*/,
+                                                 const std::set<std::string>& channel_names) -> Result<> {
+      if (channel_names.empty()) return {};
+      return make_error(ErrorCode::kConflict, "the name has a channel");
+    };
+    return request;
+  }
+
   ResolveOptions load_console_state() {
     return {
         .load_channel_records = [this] { return load_channel_records(console_disk, "/state", kChannel); },
@@ -67,12 +87,7 @@ TEST_F(ChannelTest, ReadLeavesTheVoteOfAKilledCommandAndALookupCompletesIt) {
 }
 
 TEST_F(ChannelTest, OnlyOneOfASetAndAConcurrentUnpublishOfItsTargetSucceeds) {
-  NameChangeRequest unpublish_request = make_unpublish_request({"/game/2"}, 1, kTestPrivateKey);
-  unpublish_request.proposer_options.check_channels =
-      [](const RecordSet& /*records*/, const std::set<std::string>& channel_names) -> Result<> {
-    if (channel_names.empty()) return {};
-    return make_error(ErrorCode::kConflict, "the name has a channel");
-  };
+  const NameChangeRequest unpublish_request = make_unforced_unpublish_request("/game/2");
   std::set<std::pair<bool, bool>> outcomes;
   for (Duration delay = -60ms; delay <= 60ms; delay += 3ms) {
     ASSERT_THAT(set_channel("/game/1"), is_success());
@@ -154,10 +169,37 @@ TEST_F(ChannelTest, VersionExceedsThoseThatARestoreOfAllOriginsHasLost) {
 }
 
 TEST_F(ChannelTest, VersionsStayConsecutiveWhileAReadQuorumOfStoresIsIntact) {
+  keep_witnesses();
   for (const size_t index : all_origins) cluster.stop_origin(index);
   cluster.wipe_origin(0);
   for (const size_t index : {1, 2}) cluster.restart_origin(index);
   EXPECT_EQ(set_channel("/game/2").value().get_sequence_number(), 2);
+}
+
+TEST_F(ChannelTest, VersionExceedsThoseThatARebootIntoASnapshotAndALostDiskHaveLost) {
+  SimulatedFileSystem snapshot;
+  snapshot.copy_from(cluster.get_origin(0).disk, CopyKind::kSnapshot);
+  cluster.stop_origin(2);
+  for (int change = 0; change < 3; ++change) ASSERT_THAT(set_channel("/game/1"), is_success());
+  network.stop_node(router);
+  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+  cluster.get_origin(0).disk.copy_from(snapshot, CopyKind::kSnapshot);
+  cluster.wipe_origin(1);
+  for (const size_t index : {0, 2}) cluster.restart_origin(index);
+  EXPECT_GT(set_channel("/game/2").value().get_sequence_number(), 4);
+}
+
+TEST_F(ChannelTest, OnlyAForcedUnpublishCompletesAVoteAgainstALiveTargetWhileAnOriginIsDown) {
+  kill_after_votes(make_unpublish_request({"/game/1"}, 1, kTestPrivateKey), all_origins);
+  cluster.stop_origin(2);
+  EXPECT_THAT(cluster.change_name(make_unforced_unpublish_request("/game/1"), {0, 1}),
+              has_error(ErrorCode::kConflict, "has a channel"));
+  EXPECT_THAT(cluster.change_name(make_fence_request("/game/1", kTestPrivateKey), {0, 1}),
+              has_error(ErrorCode::kUnavailable, "all 3 origins"));
+  EXPECT_THAT(resolve_name(kChannel, router), is_success());
+  NameChangeRequest forced_request = make_unpublish_request({"/game/1"}, 3, kTestPrivateKey);
+  forced_request.proposer_options.check_channels = [](const auto&... /*arguments*/) { return Result<>{}; };
+  EXPECT_THAT(cluster.change_name(forced_request, {0, 1}), is_success());
 }
 
 TEST_F(ChannelTest, FetchCommitsNoRecordThatAConcurrentFetchHasReplaced) {

@@ -1,0 +1,90 @@
+#include "store/witness.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "content/name.hpp"
+
+namespace rankcast {
+namespace {
+
+std::string compute_hex_digest(const std::string& text) {
+  return format_hex(compute_sha256(as_byte_span(text))).substr(0, kDigestBytes);
+}
+
+/// A target has the form STORE-SERIAL_NUMBER-RUN-PROOF. This returns it up to the serial number.
+std::string make_target_prefix(const Digest& fingerprint) {
+  return compute_hex_digest(format_hex(fingerprint)) + '-';
+}
+
+}  // namespace
+
+Witness::Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id)
+    : file_system_(&file_system),
+      path_prefix_(std::move(path_prefix)),
+      run_id_(compute_hex_digest("run " + format_hex(run_id))) {
+  for (size_t index = 0; index < kLinkCount; ++index)
+    targets_.at(index) = file_system.read_link(get_link_path(index)).value_or("");
+}
+
+bool Witness::has_proof(const std::string& marker_file_name) const {
+  for (size_t index = 0; index < kLinkCount; ++index) {
+    if (targets_.at(index).ends_with(compute_proof(index, marker_file_name))) return true;
+  }
+  return false;
+}
+
+bool Witness::has_later_marker(const MarkerPosition& position) const {
+  const std::string prefix = make_target_prefix(position.fingerprint);
+  return std::ranges::any_of(targets_, [&](const std::string& target) {
+    int64_t serial_number = 0;
+    if (target.starts_with(prefix))
+      std::from_chars(target.data() + prefix.size(), target.data() + target.size(), serial_number);
+    return serial_number > position.serial_number;
+  });
+}
+
+void Witness::write_link(const MarkerPosition& position) {
+  Result<> result;
+  for (size_t index = 0; index < kLinkCount; ++index) {
+    const std::string target =
+        fmt::format("{}{}-{}-{}", make_target_prefix(position.fingerprint), position.serial_number, run_id_,
+                    is_proof_enabled_ ? compute_proof(index, position.file_name) : "");
+    result = replace_link(index, target);
+    if (!result) continue;
+    targets_.at(index) = target;
+    has_failed_ = false;
+    return;
+  }
+  for (size_t index = 0; index < kLinkCount; ++index) {
+    if (file_system_->remove_file(get_link_path(index))) targets_.at(index).clear();
+  }
+  if (!std::exchange(has_failed_, true)) {
+    spdlog::warn("cannot write the witness of the store, so a restart catches up like a reboot: {}",
+                 result.error().message);
+  }
+}
+
+std::string Witness::get_link_path(size_t link_index) const {
+  return link_index == 0 ? path_prefix_ : fmt::format("{}-{}", path_prefix_, link_index);
+}
+
+std::string Witness::compute_proof(size_t link_index, const std::string& marker_file_name) const {
+  std::string text = marker_file_name;
+  for (size_t index = 0; index < kLinkCount; ++index)
+    text += '/' + (index == link_index ? "" : targets_.at(index));
+  return compute_hex_digest(text);
+}
+
+Result<> Witness::replace_link(size_t link_index, const std::string& target) const {
+  const std::string temporary_path = get_link_path(link_index) + ".new";
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(temporary_path));
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_link(temporary_path, target));
+  const Result<> result = file_system_->rename_file(temporary_path, get_link_path(link_index));
+  if (!result) std::ignore = file_system_->remove_file(temporary_path);
+  return result;
+}
+
+}  // namespace rankcast

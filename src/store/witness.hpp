@@ -1,0 +1,52 @@
+// A link outside the store that names the store's latest marker, and does not survive a reboot. It shows
+// after a restart of the process whether the store has returned to a snapshot.
+//
+// A run cannot replace the link of another user, so a store has several link paths. Each run writes the first
+// one that it can, and its proof covers the targets of all others. Any later run thus invalidates it.
+#pragma once
+
+#include "base/digest.hpp"
+#include "base/file_system.hpp"
+
+namespace rankcast {
+
+struct MarkerPosition {
+  Digest fingerprint{};
+  int64_t serial_number = 0;
+  std::string file_name;
+};
+
+class Witness {
+ public:
+  /// Reads the links whose paths start with `path_prefix`. `run_id` must differ for each run.
+  Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id);
+
+  /// Returns whether the last run had caught up, and left the store at `marker_file_name`.
+  [[nodiscard]] bool has_proof(const std::string& marker_file_name) const;
+
+  /// Returns whether an earlier run has written a later marker than `position`.
+  [[nodiscard]] bool has_later_marker(const MarkerPosition& position) const;
+
+  /// Makes later writes include a proof.
+  void enable_proof() { is_proof_enabled_ = true; }
+
+  /// Replaces a link atomically. After a failure, the next start only needs more origins to catch up.
+  void write_link(const MarkerPosition& position);
+
+ private:
+  /// Each user that runs the origin between two reboots occupies one.
+  static constexpr size_t kLinkCount = 8;
+
+  [[nodiscard]] std::string get_link_path(size_t link_index) const;
+  [[nodiscard]] std::string compute_proof(size_t link_index, const std::string& marker_file_name) const;
+  [[nodiscard]] Result<> replace_link(size_t link_index, const std::string& target) const;
+
+  FileSystem* file_system_;
+  std::string path_prefix_;
+  std::string run_id_;
+  std::array<std::string, kLinkCount> targets_;  ///< Empty for a missing link.
+  bool is_proof_enabled_ = false;
+  bool has_failed_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,62 @@
+#include "store/witness.hpp"
+
+#include <gmock/gmock.h>
+
+#include "testbed/disk/simulated_file_system.hpp"
+
+namespace rankcast {
+namespace {
+
+class WitnessTest : public testing::Test {
+ protected:
+  static MarkerPosition make_position(int64_t serial_number) {
+    return {Digest{1}, serial_number, std::to_string(serial_number)};
+  }
+
+  /// Starts a run that cannot change `foreign_path`.
+  Witness start_run(const std::string& foreign_path = "") {
+    memory.set_fault_injector([=](testbed::DiskOperation /*operation*/, const std::filesystem::path& path) {
+      return path == foreign_path ? testbed::DiskFault::kIoError : testbed::DiskFault::kNone;
+    });
+    return {memory, "/witness", Digest{++run_count}};
+  }
+
+  void write_proof(int64_t serial_number, const std::string& foreign_path = "") {
+    Witness witness = start_run(foreign_path);
+    witness.enable_proof();
+    witness.write_link(make_position(serial_number));
+  }
+
+  testbed::SimulatedFileSystem memory;
+  uint8_t run_count = 0;
+};
+
+TEST_F(WitnessTest, RunOfAnotherUserInvalidatesAProof) {
+  write_proof(1);
+  EXPECT_TRUE(start_run("/witness").has_proof("1"));
+  write_proof(2, "/witness");
+  EXPECT_FALSE(start_run().has_proof("1"));
+  EXPECT_TRUE(start_run().has_proof("2"));
+  write_proof(3);
+  EXPECT_FALSE(start_run("/witness").has_proof("2"));
+  EXPECT_TRUE(start_run("/witness").has_proof("3"));
+}
+
+TEST_F(WitnessTest, TemporaryLinkOfAnotherUserPreventsNoProof) {
+  write_proof(1);
+  write_proof(2, "/witness.new");
+  EXPECT_FALSE(start_run().has_proof("1"));
+  EXPECT_TRUE(start_run().has_proof("2"));
+}
+
+TEST_F(WitnessTest, ShowsALaterMarkerOfTheSameFingerprintWithoutAProof) {
+  start_run().write_link(make_position(10));
+  const Witness witness = start_run();
+  EXPECT_FALSE(witness.has_proof("10"));
+  EXPECT_TRUE(witness.has_later_marker(make_position(9)));
+  EXPECT_FALSE(witness.has_later_marker(make_position(10)));
+  EXPECT_FALSE(witness.has_later_marker({Digest{2}, 9, "9"}));
+}
+
+}  // namespace
+}  // namespace rankcast
