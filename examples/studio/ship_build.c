@@ -1,4 +1,4 @@
-/* A build pipeline that publishes a version under embargo, schedules its release, and points a channel to it.
+/* A build pipeline that publishes a version under embargo, and schedules its release and a channel switch.
  * Build: cc ship_build.c $(pkg-config --cflags --libs rankcast-publish) -o ship_build_c */
 #include <rankcast/publish.h>
 #include <stdio.h>
@@ -27,8 +27,9 @@ int main(int argc, char** argv) {
   rankcast_publisher* publisher = NULL;
   rankcast_status status = rankcast_create_publisher(&options, &publisher);
   if (status == RANKCAST_OK) status = rankcast_publish_version(publisher, &request, NULL);
+  /* rankcast_set_channel() would make each fetch of a live channel fail until the release. */
+  if (status == RANKCAST_OK) status = rankcast_set_channel_at_release(publisher, argv[4], request.name, NULL);
   if (status == RANKCAST_OK) status = rankcast_release_name(publisher, request.name, release_time_us);
-  if (status == RANKCAST_OK) status = rankcast_set_channel(publisher, argv[4], request.name, NULL);
   if (status != RANKCAST_OK) fprintf(stderr, "error: %s\n", rankcast_get_publisher_error_message());
   rankcast_destroy_publisher(publisher);
   return (int)status;

@@ -1,5 +1,6 @@
 """The tarball and the Debian package, unpacked outside the checkout, and the demo."""
 import configparser
+import json
 import os
 import re
 import shlex
@@ -7,7 +8,7 @@ import time
 
 import pytest
 
-from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command
+from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command, run_rankcast, wait_until
 
 pytestmark = [
     pytest.mark.skipif(BUILD_DIRECTORY != SOURCE_DIRECTORY / "build", reason="the scripts use only build/"),
@@ -89,10 +90,14 @@ def test_installed_publish_library_ships_two_versions(network, prefix):
     identity_path = network.keys.enroll_node("ci", "publisher")
     arguments = [channel.name, network.keys.private_key, identity_path, *origins]
     run_command(schedule_version, str(int(time.time())), channel.path, "/game/1", *arguments)
-    network.fetch_content(channel, [router], "--wait")
+    wait_until(lambda: json.loads(run_rankcast("list", "--via", router.address, "--json").stdout)["channels"],
+               "the switch")
+    network.fetch_content(channel, [router])
     channel.path.write_bytes(channel.path.read_bytes() + b"update")
     run_command(ship_update, channel.path, "/game/2", *arguments)
     network.fetch_content(channel, [router])
+    run_command(schedule_version, str(int(time.time()) + 3600), channel.path, "/game/3", *arguments)
+    assert network.fetch_content(channel, [network.start_router()])["name"] == "/game/2"
 
 
 @pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
