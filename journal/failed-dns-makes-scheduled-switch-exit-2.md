@@ -6,8 +6,9 @@ Case `failed_dns_makes_scheduled_switch_exit_2`, found by an independent model t
 
 **Cause.** The command only prefers two resolved origins, so the operation later sees one, and reports an invalid argument.
 
-**Fix.** Open.
+**Fix.** The operation knows how many addresses the caller has given, and reports an invalid argument only for fewer than two. Requiring two resolved addresses
+would be simpler, but a switch to a public target needs only one.
 
 **Cost.** None.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

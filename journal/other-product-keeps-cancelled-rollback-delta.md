@@ -1,6 +1,15 @@
-# Another product keeps the rollback delta of a cancelled version
+# Another product kept the rollback delta of a cancelled version
 
-An independent model tester (versions) found it. The case `other_product_keeps_cancelled_rollback_delta` is an expected failure; this bug is open.
+An independent model tester (versions) found it. The case is `other_product_keeps_cancelled_rollback_delta`.
 
-The unpublish of a version that was never released leaves its rollback delta if a later version of any product has lost its base. `can_share_deltas` in `VersionGraph::list_outgoing_contents` matches every later
-version that has a bases record and no rollback delta, whatever its files. By reading, that also skips the signing of outgoing deltas and the restoring of the timestamp in a repeated publish. No fix was tried.
+The unpublish of a version that was never released left its rollback delta if a later version of any product had lost its base. Two names of one single file share a rollback delta, which has the timestamp of only
+one of them. `VersionGraph` took every later version with a `bases` record and no delta of its own for such a second name. The same check also kept a repeated publish from signing the version's deltas.
+
+The check assumed that the earlier name keeps the delta. A run showed the opposite: the second publish signs the same content again, with its own timestamp. So cancelling a second name
+removed the delta of a public first one, and a rollback took 3.07 MB instead of 131 kB.
+
+A version now counts as a second name only if its `bases` record has the same content ID, which means the same public bases, whichever is the later one. Only the removal uses that check.
+An exact check would fetch and decrypt the index of each candidate, which fails for the embargo of another key. If two names of one file have different sets of bases, cancelling the later one can still cost the other
+its delta, until that is published again.
+
+Tests: the case, and `PublishLibraryTest.CancelledNameKeepsTheRollbackDeltaOfAnEarlierNameWithTheSameFile`.

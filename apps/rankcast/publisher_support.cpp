@@ -26,11 +26,13 @@ PublisherContext load_publisher_context(const NameChangeArguments& arguments, si
                                                                 .preferred_count = preferred_origin_count}),
       .timeout = arguments.timeout,
       .handle_warning = log_warning,
-      .handle_progress = [progress_bar = std::make_shared<ProgressBar>(detect_progress_style())](
-                             const ProgressSample& sample) {
-        progress_bar->add_sample(get_current_time(), sample);
-        return true;
-      }};
+      .handle_progress =
+          [progress_bar =
+               std::make_shared<ProgressBar>(detect_progress_style())](const ProgressSample& sample) {
+            progress_bar->add_sample(get_current_time(), sample);
+            return true;
+          },
+      .address_count = arguments.origin_addresses.size()};
 }
 
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,

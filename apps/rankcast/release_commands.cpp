@@ -16,9 +16,11 @@ void run_release(const ReleaseArguments& arguments) {
   const uint64_t release_time = arguments.release_time
                                     ? get_or_throw(parse_timestamp(trim_text(*arguments.release_time)))
                                     : kImmediateRelease;
-  const bool is_scheduled = release_time != kImmediateRelease;
-  const std::vector<OriginStatus> origins =
-      release_name(load_publisher_context(arguments), reference, release_time).origins;
+  const NameChangeOutcome outcome = release_name(load_publisher_context(arguments), reference, release_time);
+  const std::vector<OriginStatus>& origins = outcome.origins;
+  const auto manifest = outcome.records.find_manifest(reference);
+  const bool is_only_signed = manifest && manifest->is_embargoed() && !manifest->embargo->release_time;
+  const bool is_scheduled = release_time != kImmediateRelease && !is_only_signed;
   if (arguments.prints_json) {
     print_json(
         {{"name", to_string(reference)},
@@ -28,7 +30,8 @@ void run_release(const ReleaseArguments& arguments) {
     print_line(fmt::format("the origins will release {} at {}\n{}", to_string(reference),
                            format_timestamp(release_time), format_origins(origins)));
   } else {
-    print_line(fmt::format("released {}\n{}", to_string(reference), format_origins(origins)));
+    print_line(fmt::format("{} {}\n{}", is_only_signed ? "signed" : "released", to_string(reference),
+                           format_origins(origins)));
   }
 }
 

@@ -52,7 +52,7 @@ tl::unexpected<Error> make_not_a_channel_error(const std::string& name) {
                     name);
 }
 
-Result<> check_schedulable(const Manifest& manifest, uint64_t release_time) {
+Result<> check_schedulable(const Manifest& manifest, std::optional<uint64_t> release_time) {
   if (manifest.is_embargoed() || release_time == kImmediateRelease) return {};
   return make_error(ErrorCode::kConflict, "cannot schedule the release of {}: it is already public",
                     manifest.name);
@@ -188,8 +188,8 @@ NameRecord make_scheduled_switch(const RecordSet& records, const ContentReferenc
                           RecordStage::kCommitted, private_key);
 }
 
-NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,
-                                       const PrivateKey& private_key) {
+NameChangeRequest make_release_request(const ContentReference& reference,
+                                       std::optional<uint64_t> release_time, const PrivateKey& private_key) {
   const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
     Result<Manifest> manifest = find_published_manifest(reference, records);
     RANKCAST_RETURN_IF_ERROR(manifest);

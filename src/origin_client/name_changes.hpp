@@ -59,8 +59,8 @@ inline constexpr uint64_t kScheduledSwitchTimestamp = 0;
 NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
                                  const RecordSet& target_records, const PrivateKey& private_key);
 
-/// Sets or replaces Embargo::release_time.
-NameChangeRequest make_release_request(const ContentReference& reference, uint64_t release_time,
-                                       const PrivateKey& private_key);
+/// Sets, replaces or removes Embargo::release_time.
+NameChangeRequest make_release_request(const ContentReference& reference,
+                                       std::optional<uint64_t> release_time, const PrivateKey& private_key);
 
 }  // namespace rankcast

@@ -47,7 +47,8 @@ SharedContext load_context(const Options& options) {
   PublisherContext context{
       .identity = unwrap_result(load_publisher_identity(options.identity_path, options.network_key_path)),
       .private_key = unwrap_result(load_private_key(options.private_key_path)),
-      .timeout = client::convert_duration("timeout", options.timeout)};
+      .timeout = client::convert_duration("timeout", options.timeout),
+      .address_count = options.origins.size()};
   if (options.on_warning) context.handle_warning = options.on_warning;
   if (options.on_progress) {
     context.handle_progress = [on_progress = options.on_progress](const ProgressSample& sample) {

@@ -24,9 +24,13 @@ void warn_if_switch_is_replaced(const PublisherContext& context, const NameRecor
 
 ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
                                const ContentReference& target, const RecordSet& target_records) {
-  if (context.origins.size() < kRequiredStoreCount)
+  if (context.origins.size() < kRequiredStoreCount) {
     throw CommandError(
-        {ErrorCode::kInvalidArgument, "2 origins must store the switch; repeat --origin for each origin"});
+        context.address_count < kRequiredStoreCount
+            ? Error{ErrorCode::kInvalidArgument,
+                    "2 origins must store the switch; repeat --origin for each origin"}
+            : Error{ErrorCode::kUnavailable, "2 origins must store the switch, but DNS has resolved only 1"});
+  }
   const RecordSet records =
       run_name_change(
           context, make_switch_cancellation_request(channel_name, get_unix_timestamp(), context.private_key))

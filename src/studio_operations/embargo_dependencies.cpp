@@ -56,15 +56,14 @@ std::vector<ContentReference> list_inherited_bases(const PublisherContext& conte
   return references;
 }
 
-void check_dependencies_released(const PublisherContext& context, const Manifest& version) {
+Result<> check_dependencies_released(const PublisherContext& context, const Manifest& version) {
   std::vector<std::string> names;
   std::ranges::transform(list_unreleased_dependencies(context, version), std::back_inserter(names),
                          &Manifest::name);
-  if (names.empty()) return;
-  throw CommandError(
-      {ErrorCode::kInvalidArgument,
-       fmt::format("cannot release {}: it would reveal parts of a base under embargo; release {} first",
-                   version.name, fmt::join(names, " and "))});
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "cannot release {}: it would reveal parts of a base under embargo; release {} first",
+                    version.name, fmt::to_string(fmt::join(names, " and ")));
 }
 
 }  // namespace rankcast

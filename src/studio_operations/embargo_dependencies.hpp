@@ -16,7 +16,7 @@ std::vector<Manifest> list_dependencies(const PublisherContext& context, std::sp
 std::vector<ContentReference> list_inherited_bases(const PublisherContext& context,
                                                    std::span<const BaseVersion> bases);
 
-/// Throws if a dependency of `version` is published and still under embargo.
-void check_dependencies_released(const PublisherContext& context, const Manifest& version);
+/// Fails if a dependency of `version` is published and still under embargo. It throws if it cannot list them.
+Result<> check_dependencies_released(const PublisherContext& context, const Manifest& version);
 
 }  // namespace rankcast

@@ -13,6 +13,9 @@
 namespace rankcast {
 namespace {
 
+/// A key rotation gives a release time at least this far ahead to a version that has none.
+constexpr std::chrono::years kMinKeyRotationDelay{10};
+
 /// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
 /// keeps withdrawn data. The aliases of a running publish stay while published versions keep their data.
 void collect_aliases(const PublisherContext& context, const std::string& unpublished_name,
@@ -61,7 +64,8 @@ void repair_chain(const PublisherContext& context, const VersionGraph& graph, co
 /// No console has a version that was never released, so its rollback deltas are useless. A released one can
 /// have been the only connection between its bases and its successors.
 void disconnect_version(const PublisherContext& context, const VersionGraph& graph, const Manifest& version) {
-  if (version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp())
+  if (version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp() &&
+      !graph.may_share_outgoing_contents(version))
     remove_internal_names(context, graph.list_outgoing_contents(version));
   for (const auto& [base, successor] : graph.list_broken_chains(version))
     repair_chain(context, graph, *base, *successor);
@@ -167,6 +171,18 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
   }
 }
 
+/// Returns the release time that the embargoed `version` may get. No origin checks dependencies, so a version
+/// that has one under embargo gets none.
+std::optional<uint64_t> choose_release_time(const PublisherContext& context, const Manifest& version,
+                                            uint64_t release_time) {
+  const Result<> result = check_dependencies_released(context, version);
+  if (result) return release_time;
+  if (version.publisher_key == derive_public_key(context.private_key) ||
+      release_time < get_unix_timestamp() + (kMinKeyRotationDelay / 1us))
+    throw CommandError(result.error());
+  return std::nullopt;
+}
+
 }  // namespace
 
 NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
@@ -188,16 +204,22 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
                                uint64_t release_time) {
   const auto manifest = run_name_change(context, make_target_lookup_request(reference, context.private_key))
                             .records.find_manifest(reference);
+  std::optional<uint64_t> signed_time = release_time;
   if (manifest->is_embargoed()) {
-    check_dependencies_released(context, *manifest);
+    signed_time = choose_release_time(context, *manifest, release_time);
     // The release moves the manifest to this key, so the version must not depend on the previous one.
     if (manifest->publisher_key != derive_public_key(context.private_key))
       sign_internal_names(context, VersionGraph(list_manifests(context, "/")).list_internal_names(*manifest));
   }
   // The check holds only for this content.
   NameChangeOutcome outcome = run_name_change(
-      context, make_release_request(get_reference(*manifest), release_time, context.private_key));
+      context, make_release_request(get_reference(*manifest), signed_time, context.private_key));
   if (!manifest->embargo) return outcome;
+  if (!signed_time) {
+    context.handle_warning(
+        fmt::format("{} now has this key, but its release is not scheduled, because a base is under embargo",
+                    reference.name));
+  }
   const uint64_t previous_time = manifest->embargo->release_time.value_or(UINT64_MAX);
   if (previous_time < release_time && release_time > get_unix_timestamp() &&
       !outcome.records.find_manifest(reference)->is_embargoed()) {

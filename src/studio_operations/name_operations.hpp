@@ -12,7 +12,8 @@ enum class LiveChannelPolicy : uint8_t { kRefuse, kForce };
 NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentReference& reference,
                                  LiveChannelPolicy policy);
 
-/// `release_time` is as in Embargo.
+/// `release_time` is as in Embargo. If it is 10 or more years ahead, a version of another key that has a
+/// dependency under embargo only changes its key.
 NameChangeOutcome release_name(const PublisherContext& context, const ContentReference& reference,
                                uint64_t release_time);
 

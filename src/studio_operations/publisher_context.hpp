@@ -39,6 +39,9 @@ struct PublisherContext {
   /// Set for good once `handle_progress` has returned false. The copies of one operation share it.
   std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>();
 
+  /// The number of addresses that the caller has given. `origins` lacks those that DNS has not resolved.
+  size_t address_count = 0;
+
   /// Calls `handle_progress`, and returns false if the operation is cancelled.
   [[nodiscard]] bool report_progress(const ProgressSample& sample) const {
     if (!*is_cancelled && !handle_progress(sample)) *is_cancelled = true;

@@ -289,6 +289,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
+  // The origins can have lost the release key.
+  if (manifest.is_embargoed()) options.embargo_salt = manifest.embargo->salt;
   continue_publication(manifest, options);
   options.is_alias = true;
   options.repair_source = make_repair_source(std::move(source), version.layout, arguments);

@@ -58,10 +58,20 @@ std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) con
   return entry == bases_by_timestamp_.end() ? std::set<ContentReference>() : entry->second;
 }
 
+std::optional<ContentId> VersionGraph::find_bases_record_id(const Manifest& version) const {
+  const auto entry = internal_contents_.find(locate_bases_record(make_keyless_pack(version)).name);
+  return entry == internal_contents_.end() ? std::nullopt : std::optional(entry->second.content_id);
+}
+
 bool VersionGraph::is_successor(const Manifest& version, const Manifest& base) const {
-  // The clocks of two publishers can differ, so they order only the pairs with a delta in each direction.
-  return list_bases(version).contains(get_reference(base)) &&
-         (version.timestamp > base.timestamp || !list_bases(base).contains(get_reference(version)));
+  if (!list_bases(version).contains(get_reference(base))) return false;
+  if (!list_bases(base).contains(get_reference(version))) return true;
+  // The pair has a delta in each direction. A first version has no bases record. The timestamps decide last,
+  // because the clocks of two publishers can differ, and an earlier release renewed them.
+  const auto get_sort_key = [this](const Manifest& manifest) {
+    return std::pair(find_bases_record_id(manifest).has_value(), manifest.timestamp);
+  };
+  return get_sort_key(version) > get_sort_key(base);
 }
 
 bool VersionGraph::has_public_successor(const Manifest& version) const {
@@ -70,14 +80,18 @@ bool VersionGraph::has_public_successor(const Manifest& version) const {
   });
 }
 
+// Two names of one single file have the same deltas, which have the timestamp of only one of them. Versions
+// with the same public bases have equal bases records.
+bool VersionGraph::may_share_outgoing_contents(const Manifest& version) const {
+  const std::optional<ContentId> record_id = find_bases_record_id(version);
+  return record_id && std::ranges::any_of(versions_, [&](const Manifest& other) {
+           return other.name != version.name && list_bases(other).empty() &&
+                  find_bases_record_id(other) == record_id;
+         });
+}
+
 std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
-  // A later name with the same single file has found its deltas published, and so has none of its own.
-  const auto can_share_deltas = [&](const Manifest& other) {
-    return other.name != version.name && other.timestamp > version.timestamp && list_bases(other).empty() &&
-           internal_contents_.contains(locate_bases_record(make_keyless_pack(other)).name);
-  };
   std::vector<Manifest> contents;
-  if (std::ranges::any_of(versions_, can_share_deltas)) return contents;
   for (const auto& [name, content] : internal_contents_) {
     if (content.timestamp == version.timestamp && parse_alias_owner(name) != get_reference(version) &&
         !is_successor_marker(name))

@@ -19,7 +19,10 @@ class VersionGraph {
   /// The same, for a delta or a route.
   [[nodiscard]] std::vector<const Manifest*> list_route_targets(const VersionIdentity& source) const;
 
-  /// Returns the deltas and records that only an installation of `version` would read.
+  /// Returns whether another published version can need the result of list_outgoing_contents().
+  [[nodiscard]] bool may_share_outgoing_contents(const Manifest& version) const;
+
+  /// Returns the deltas and records that lead from an installation of `version` to other versions.
   [[nodiscard]] std::vector<Manifest> list_outgoing_contents(const Manifest& version) const;
 
   /// Returns those, and all aliases, deltas and records that are named under `version`.
@@ -36,6 +39,7 @@ class VersionGraph {
 
   [[nodiscard]] std::vector<const Manifest*> list_targets(std::span<const NameFunction> name_functions) const;
   [[nodiscard]] std::set<ContentReference> list_bases(const Manifest& version) const;
+  [[nodiscard]] std::optional<ContentId> find_bases_record_id(const Manifest& version) const;
   [[nodiscard]] bool is_successor(const Manifest& version, const Manifest& base) const;
 
   std::vector<Manifest> versions_;                     ///< The newest first.

@@ -41,12 +41,13 @@ void finish_repeated_publish(const PublisherContext& context, const Manifest& pr
   const bool is_tree = previous.format == ContentFormat::kTree;
   const VersionGraph graph(is_tree ? list_manifests(context, "/")
                                    : list_aliases(context, get_reference(version)));
-  // A publish without --base does not look the name up first, but an earlier one can have added deltas.
-  if (version.timestamp != previous.timestamp && !graph.list_outgoing_contents(previous).empty()) {
+  const std::vector<Manifest> internal_names = graph.list_internal_names(previous);
+  // A publish without --base does not look the name up first, but deltas can lead from or to the version.
+  if (version.timestamp != previous.timestamp && !internal_names.empty()) {
     run_name_change(context, make_signing_request(version, previous.timestamp, context.private_key));
     version.timestamp = previous.timestamp;
   }
-  sign_internal_names(context, graph.list_internal_names(previous));
+  sign_internal_names(context, internal_names);
 } catch (const CommandError& error) {
   const std::string message = fmt::format(
       "{} is published, but its aliases and deltas can have another key until the same command runs again: "

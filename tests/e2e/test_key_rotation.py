@@ -1,6 +1,7 @@
 """The replacement of a publisher key, by the steps of docs/deployment.md."""
 import json
 import shutil
+import time
 
 import pytest
 
@@ -78,6 +79,32 @@ def test_every_version_survives_the_removal_of_the_old_key(network, kind):
     network.run_unpublish(embargoed, "--force")
     for origin in network.origins:
         wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
+
+
+def test_version_with_a_base_under_embargo_changes_its_key_without_a_schedule(network):
+    old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
+    new_keys.network_key = old_keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    _, base, patch = studio.publish_edited_versions(3, "--embargo")
+    network.keys = new_keys
+    restart_with_key(studio, old_keys)
+    next_year = f"{time.gmtime().tm_year + 1}-01-01T00:00:00Z"
+    for arguments in ([], ["--at", next_year]):
+        result = studio.change_name("release", patch.name, *arguments, expected_code=2)
+        assert f"release {base.name} first" in result.stderr
+    assert json.loads(studio.change_name("embargoes", "--json").stdout)["publications"] == []
+
+    for version in (patch, base):
+        result = studio.change_name("release", version.name, "--at", "2200-01-01T00:00:00Z", "--json")
+        assert (json.loads(result.stdout)["release_at"] is None) == (version is patch)
+    rows = json.loads(studio.change_name("embargoes", "--json").stdout)["publications"]
+    assert {row["name"]: row["release_at"] is None for row in rows} == {base.name: False, patch.name: True}
+    studio.run_fetch(patch.name, "--preload")
+    studio.run_fetch(patch.name, expected_code=5)
+    for version in (base, patch):
+        studio.change_name("release", version.name)
+    studio.install_version(patch)
+    assert studio.install_version(base) < MAX_DELTA_BYTES
 
 
 def test_version_is_signed_again_before_its_base_after_the_removal_of_their_key(network):

@@ -168,6 +168,22 @@ def test_each_publication_of_a_name_has_its_own_release_key(studio):
     assert len(release_keys) == 3
 
 
+def test_repeated_publish_restores_a_lost_release_key_without_its_base(studio):
+    network = studio.network
+    first, second = studio.publish_two_trees("--embargo")
+    network.run_unpublish(first)
+    for origin in network.origins:
+        origin.kill()
+    for origin in network.origins:
+        for key_path in origin.store_directory.glob("*/*.key"):
+            key_path.unlink()
+        origin.restart()
+    result = studio.change_name("release", second.name, expected_code=3)
+    assert "no responding origin has its key" in result.stderr
+    network.start_publish(second, "--base", first.name, "--embargo").wait_for_exit()
+    studio.install_version(second)
+
+
 def test_chain_and_rollback_need_only_deltas_until_those_are_unpublished(studio):
     """The unpublish adds no delta to `third`, because that is not the newest version."""
     first, second, third, _ = studio.publish_edited_versions(4)

@@ -393,6 +393,42 @@ TEST(VersionGraphTest, SuccessorWithASlowerClockFollowsItsBase) {
   EXPECT_FALSE(graph.has_public_successor(version));
 }
 
+TEST(VersionGraphTest, FirstVersionWithARenewedTimestampPrecedesASuccessorWithDeltasInBothDirections) {
+  const Manifest base{.name = "/game/1", .timestamp = 20};
+  const Manifest version{.name = "/game/3", .timestamp = 10};
+  const VersionGraph graph(
+      {base,
+       version,
+       {.name = get_rollback_name(get_reference(base), {}), .timestamp = 10},
+       {.name = get_rollback_name(get_reference(version), {}), .timestamp = 20},
+       {.name = locate_bases_record({std::make_shared<const Manifest>(version)}).name, .timestamp = 10}});
+  EXPECT_TRUE(graph.has_public_successor(base));
+  EXPECT_FALSE(graph.has_public_successor(version));
+}
+
+TEST_F(PublishLibraryTest, RepeatedPublishKeepsTheTimestampOfAFirstVersionWithDeltas) {
+  const auto publish_twice = [&](const std::string& product, const std::filesystem::path& first_path,
+                                 const std::filesystem::path& second_path) {
+    publisher.publish_version({first_path, product + "/1"});
+    const uint64_t timestamp = list_manifests(make_context(), product + "/1").at(0).timestamp;
+    publisher.publish_version({second_path, product + "/2", {product + "/1"}});
+    publisher.publish_version({first_path, product + "/1"});
+    EXPECT_EQ(list_manifests(make_context(), product + "/1").at(0).timestamp, timestamp) << product;
+  };
+  publish_twice("/game", write_version("one"), write_version("two"));
+  publish_twice("/file", write_file("first", "text"), write_file("second", "other text"));
+}
+
+TEST_F(PublishLibraryTest, CancelledNameKeepsTheRollbackDeltaOfAnEarlierNameWithTheSameFile) {
+  publisher.publish_version({write_file("first", "text"), "/file/1"});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  publisher.publish_version({source_path, "/file/2", {"/file/1"}});
+  const std::vector<std::string> expected_names = list_names("/");
+  publisher.publish_version({source_path, "/file/wrong", {"/file/1"}, true});
+  publisher.unpublish_name("/file/wrong");
+  EXPECT_EQ(list_names("/"), expected_names);
+}
+
 TEST(AliasManifestTest, ManyRangesAreSplitOverValidManifests) {
   Manifest content{.size_bytes = kMaxContentBytes, .alias_generations = GenerationSet()};
   for (GenerationIndex index = 1; index < 2000; ++index)
