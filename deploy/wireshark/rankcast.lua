@@ -12,17 +12,20 @@ local CHECKSUM_BYTES = 4
 local GMAC_BYTES = 16
 local STREAM_WINDOW_CHUNKS = 256
 local HELLO, CHALLENGE, CONFIRM, REFUSAL, RESET, CONTROL, DATA = 1, 2, 3, 4, 5, 6, 0x80
-local TLS_REQUEST, TLS_REPLY = 7, 8
+local TLS_REQUEST, TLS_REPLY, ADDRESS_CHALLENGE = 7, 8, 9
+local REDIRECT_REASON = 4
 
 local PACKET_TYPES = {
-  "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Control", "TLS request", "TLS reply", [DATA] = "Data",
+  "Hello", "Challenge", "Confirm", "Refusal", "Reset", "Control", "TLS request", "TLS reply", "Address challenge",
+  [DATA] = "Data",
 }
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
 local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position",
   [8] = "rollout" }
-local PARAMETERS = { "max_open_interests", "idle_timeout" }
-local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity" }
+local PARAMETERS = { "max_open_interests", "idle_timeout", "accepts_redirect" }
+local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity",
+  "redirect" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }
 
 local fields = {}
@@ -45,6 +48,8 @@ define_field(ProtoField.bytes, "proof", "Proof")
 define_field(ProtoField.uint8, "tls_round", "TLS round")
 define_field(ProtoField.bytes, "tls_records", "TLS records")
 define_field(ProtoField.uint8, "refusal_reason", "Reason", base.DEC, REFUSAL_REASONS)
+define_field(ProtoField.bytes, "referral", "Referral")
+define_field(ProtoField.bytes, "address_nonce", "Nonce")
 define_field(ProtoField.uint8, "stripe", "Stripe", base.DEC, nil, 0x07)
 define_field(ProtoField.bool, "explicit_coefficients", "Explicit coefficients", 8, nil, 0x08)
 define_field(ProtoField.bool, "application_limited", "Application-limited", 8, nil, 0x10)
@@ -95,6 +100,7 @@ define_field(ProtoField.uint8, "channel", "Channel", base.DEC, CHANNELS)
 define_field(ProtoField.bytes, "message", "Message")
 define_field(ProtoField.uint64, "max_open_interests", "Maximum open Interests")
 define_field(ProtoField.uint64, "idle_timeout", "Idle timeout (ms)")
+define_field(ProtoField.uint64, "accepts_redirect", "Accepts a redirect")
 define_field(ProtoField.uint64, "extension_type", "Extension field")
 define_field(ProtoField.bytes, "unknown", "Unknown bytes")
 protocol.fields = fields
@@ -362,7 +368,7 @@ end
 
 local HANDSHAKE_FIELD_SIZES = {
   version = 1, nonce = 16, role = 1, node_id = 8, timestamp = 3, timestamp_echo = 3, cookie = 24, proof = 16,
-  refusal_reason = 1, tls_round = 1, checksum = CHECKSUM_BYTES,
+  address_nonce = 8, tls_round = 1, checksum = CHECKSUM_BYTES,
 }
 
 local HANDSHAKE_LAYOUTS = {
@@ -375,6 +381,7 @@ local HANDSHAKE_LAYOUTS = {
     "checksum",
   },
   [TLS_REPLY] = { "tls_round", "proof", "tls_records", "checksum" },
+  [ADDRESS_CHALLENGE] = { "node_id", "address_nonce" },
 }
 
 local function add_packet(reader, context)
@@ -397,6 +404,8 @@ local function add_packet(reader, context)
         reader:add_extensions(reader:read_varint(), PARAMETERS)
       elseif name == "tls_records" then
         reader:add_field(name, reader:read_varint())
+      elseif name == "refusal_reason" then
+        if reader:add_field(name, 1):uint() == REDIRECT_REASON then reader:add_field("referral", reader:read_varint()) end
       else
         reader:add_field(name, HANDSHAKE_FIELD_SIZES[name])
       end

@@ -35,3 +35,21 @@ def test_tshark_decodes_every_datagram(network, max_gso_segments):
     rows = capture.read_fields("rankcast.sequence_number", display_filter="ip.dst == 127.0.0.7")
     sequence_numbers = sorted(int(number) for [numbers] in rows for number in numbers)
     assert sequence_numbers[:report["slices_received"]] == list(range(report["slices_received"]))
+
+
+def test_tshark_decodes_redirects_and_address_challenges(network):
+    namespace = network.create_namespace()
+    capture = network.start_capture(namespace, "lo")
+    network.start_origins(namespace=namespace)
+    content = network.publish_content(1000, namespace=namespace)
+    for port, prefix in [(6363, "192.0.2.0/24"), (6364, "127.0.0.0/8")]:
+        network.start_router("--public-address", f"127.0.0.2:{port}", "--client-prefix", prefix,
+                             listen=f"0.0.0.0:{port}", namespace=namespace)
+
+    def has_captured(condition):
+        network.fetch_content(content, ["127.0.0.2:6363"], namespace=namespace)
+        return capture.read_fields("frame", display_filter=f"rankcast.{condition}")
+
+    for condition in ["refusal_reason == 4 && rankcast.referral", "accepts_redirect == 1", "type == 9"]:
+        wait_until(lambda: has_captured(condition), condition)
+    assert capture.read_fields("frame", display_filter="rankcast.malformed") == []
