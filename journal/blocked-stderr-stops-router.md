@@ -11,6 +11,8 @@ Case `blocked_stderr_stops_router`, found by an independent model tester (field 
 Rejected: spdlog's asynchronous logger. Its thread blocks in the write, and the exit joins that thread. `O_NONBLOCK` would also change the file of
 every process that shares it.
 
-**Cost.** Lines are lost while the reader is stalled, and cut at about 4 kB. A log file on a hung disk still blocks.
+A [thread](stalled-terminal-stops-router.md) has since replaced the `poll`.
+
+**Cost.** Lines are lost while the reader is stalled.
 
 **Tests.** The case.

@@ -1,4 +1,4 @@
-# A drain does not get past several isolated routers
+# A drain did not get past several isolated routers
 
 Case `drain_never_tries_router_after_isolated_ones`, found by an independent model tester (a review of the drain and restart fixes).
 
@@ -7,8 +7,10 @@ consoles stayed. The console is still served.
 
 **Cause.** `EndpointSelector` orders its candidates without the time of their last attempt. Each takes 3 s, and is eligible again after about 8 s.
 
-**Fix.** Open.
+**Fix.** Each endpoint gets one attempt before any gets another: those that were not opened since the current one come first, in the previous order,
+and then the one whose attempt is oldest. Ordering by the time alone would have preferred an untried TCP endpoint to UDP at a router that the console
+had used earlier.
 
-**Cost.** None.
+**Cost.** None. Each isolated router still takes 3 s.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

@@ -10,10 +10,12 @@ allocate where no exception may pass: the pool's `release_block`, libstdc++'s `d
 **Fix.** `errno` tells the two failures apart. The pool loses the block, and directories are read with `readdir`. The one copy of an error that a
 backtrace showed is now explicit.
 
-Still open: every other copy of a failed `Result` aborts if its message cannot be allocated. A message that is shared instead of copied would close
-that.
+Every other copy of a failed `Result` still aborted if its message could not be allocated. The call graph of an unoptimized build showed about 20
+such copies, and nothing would keep new ones out. So the message is an `ErrorMessage`, whose copy becomes "out of memory" instead of throwing.
+
+One launcher in 15,000 then got `kIoError`, which advises freeing disk space. `ENOMEM` from a file operation is now `kOtherError` too.
 
 **Cost.** None.
 
-**Tests.** The case, which is still expected to fail now and then. Before the last change, 1 of 2,100 launchers aborted, and none reported a
-signature.
+**Tests.** The case, and `FileErrorTest.ExhaustedMemoryIsNoIoError`, which fails without either change. Before `ErrorMessage`, 1 of 2,100 launchers
+aborted; with it, none of 15,000.

@@ -1,4 +1,4 @@
-# Open: a stalled terminal still stops a daemon
+# A stalled terminal stopped a daemon
 
 Case `stalled_terminal_stops_router`, found by an independent model tester (review of the fixes).
 
@@ -7,8 +7,12 @@ Case `stalled_terminal_stops_router`, found by an independent model tester (revi
 **Cause.** A terminal is writable while it has room for one byte, and then blocks in the middle of a line. The [fix for
 pipes](blocked-stderr-stops-router.md) relies on `poll`.
 
-**Fix.** None yet. A detached thread with a bounded queue would cover terminals and hung disks too.
+**Fix.** A detached thread writes the lines, from a queue of 1,000. The caller waits up to 100 ms for its line, so that a crash loses none in
+normal operation, and does not wait again until the queue has emptied. That covers pipes, terminals and hung disks alike.
 
-**Cost.** None.
+The first version served consoles but still ignored SIGTERM: an exit handler of the C++ library flushes stderr, whose lock the stalled thread holds.
+The exit now waits 1 s for the queue, and then skips the remaining handlers.
 
-**Tests.** The case, which is expected to fail.
+**Cost.** One thread, and a context switch per line.
+
+**Tests.** The case, and `blocked_stderr_stops_router`.

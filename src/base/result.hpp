@@ -31,9 +31,32 @@ enum class FileErrorCause : uint8_t {
   kNoSpace,
 };
 
+/// A string whose copy constructor cannot throw. tl::expected copies an error in a noexcept function.
+struct ErrorMessage : std::string {
+  ErrorMessage() = default;
+  // NOLINTBEGIN(google-explicit-constructor): it is used as a string.
+  ErrorMessage(std::string text) noexcept : std::string(std::move(text)) {}
+  ErrorMessage(const char* text) : std::string(text) {}
+  // NOLINTEND(google-explicit-constructor)
+  ErrorMessage(const ErrorMessage& other) noexcept : std::string(copy_text(other)) {}
+  ErrorMessage(ErrorMessage&&) = default;
+  ErrorMessage& operator=(const ErrorMessage&) = default;
+  ErrorMessage& operator=(ErrorMessage&&) = default;
+  ~ErrorMessage() = default;
+
+ private:
+  static std::string copy_text(const std::string& text) {
+    try {
+      return text;
+    } catch (const std::bad_alloc&) {
+      return "out of memory";  // This fits into the string object.
+    }
+  }
+};
+
 struct Error {
   ErrorCode code = ErrorCode::kOther;
-  std::string message;
+  ErrorMessage message;
   FileErrorCause file_cause = FileErrorCause::kOther;
 };
 

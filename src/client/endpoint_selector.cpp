@@ -106,9 +106,10 @@ void EndpointSelector::open_drain_candidate(TimePoint now, const Endpoint& curre
            &endpoint != &table_->get_other_transport(current);
   });
   if (candidates.empty()) return;
+  // Each endpoint gets one attempt before any gets another.
   const auto get_order = [&](const Endpoint* endpoint) {
-    return std::tuple(endpoint->unanswered_count, endpoint->is_tcp() != current.is_tcp(),
-                      endpoint->get_tier());
+    return std::tuple(std::max(endpoint->open_time, current.open_time), endpoint->unanswered_count,
+                      endpoint->is_tcp() != current.is_tcp(), endpoint->get_tier());
   };
   table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
 }

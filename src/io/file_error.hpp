@@ -31,8 +31,8 @@ inline FileErrorCause classify_file_error(int error_number) {
 
 inline tl::unexpected<Error> make_file_error(std::string_view operation, const std::filesystem::path& path,
                                              int error_number = errno) {
-  auto error = make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, path.native(),
-                          std::generic_category().message(error_number));
+  auto error = make_error(error_number == ENOMEM ? ErrorCode::kOther : ErrorCode::kIo, "cannot {} {}: {}",
+                          operation, path.native(), std::generic_category().message(error_number));
   error.value().file_cause = classify_file_error(error_number);
   return error;
 }

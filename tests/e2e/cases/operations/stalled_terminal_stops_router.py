@@ -1,4 +1,4 @@
-"""Detects this fault: detects this fault: a router whose stderr is a terminal that nobody reads stops
+"""Detects this fault: a router whose stderr is a terminal that nobody reads stops
 serving, and ignores SIGTERM.
 
 Expected: "A daemon drops its log lines while stderr is full". CONTROL=1 keeps reading the terminal.
