@@ -266,6 +266,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
   const bool expects_only_record =
       resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
+  paths_->set_waiting(expects_only_record);
   const bool is_idle =
       paths_->is_paused() || output_->is_backlogged() || expects_only_record || lookup_->is_running();
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);

@@ -266,8 +266,8 @@ void PathSet::update_path(TimePoint now, Path& path) {
 void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count) {
   const Duration rtt = path.table.get_max_rtt();
   TimePoint wait_start_time = path.table.get_progress_time();
-  // A path that has had nothing to deliver has needed only a router that reaches the origins.
-  if (wait_start_time == TimePoint::min() &&
+  // A path that has nothing to deliver needs only a router that reaches the origins.
+  if ((is_waiting_ || wait_start_time == TimePoint::min()) &&
       std::ranges::any_of(path.table.get_endpoints(), std::bind_front(&PathSet::is_waiting_on, this, now)))
     path.stall.reset();
   // A new face or an idle fetch postpones a stall, but only progress ends one.

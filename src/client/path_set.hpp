@@ -33,6 +33,9 @@ class PathSet final : private FaceListener {
   /// Reports that the fetch expects no Data at `now`, so that its absence is not a failure of a path.
   void handle_idle_fetch(TimePoint now) { last_idle_time_ = now; }
 
+  /// While the fetch waits for a record, no Data can end a stall, so a router that reaches the origins does.
+  void set_waiting(bool is_waiting) { is_waiting_ = is_waiting; }
+
   void set_remaining_bytes(uint64_t size_bytes) { remaining_bytes_ = size_bytes; }
 
   /// Opens the alternate routers and the backup paths for a few seconds.
@@ -122,6 +125,7 @@ class PathSet final : private FaceListener {
   std::optional<double> rate_limit_bps_;
   TimePoint update_time_ = TimePoint::min();
   TimePoint last_idle_time_ = TimePoint::min();
+  bool is_waiting_ = false;
   TimePoint backup_end_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
   uint64_t remaining_bytes_ = 0;
