@@ -7,8 +7,6 @@ Case `detached_record_blocks_update`, found by an independent model tester (a re
 
 **Cause.** `detach_merged_records()` removes all names from the record, so no rule that needs a similar name can match.
 
-**Fix.** Open. Keeping the names of the other channel and its versions is untried.
+**Fix.** The record loses only the names of the product that leaves it; see [product-identity.md](product-identity.md), also for the cost.
 
-**Cost.** None.
-
-**Tests.** Both cases, which are expected to fail.
+**Tests.** Both cases.

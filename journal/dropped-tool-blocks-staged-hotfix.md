@@ -7,8 +7,9 @@ replaces the staged version.
 
 **Cause.** `has_common_base()` takes a common dropped program as the sign of two expansions that have their game as `--base`.
 
-**Fix.** Open. The refusal is kept, because the alternative erases another product's staged version.
+**Fix.** A common dropped program is accepted if a common program differs between the two. The tool that two expansions share is identical.
 
-**Cost.** None.
+**Cost.** `--stage` replaces a staged expansion by another one if both have their game as `--base`, names that differ only in a number, and different programs at one
+path with 1% of their bytes. No installed file is affected.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

@@ -11,3 +11,5 @@ of one product.
 **Cost.** None measured; no format or protocol changes.
 
 **Test.** `tests/e2e/cases/outputs/expansion_with_license_directory_deletes_game.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

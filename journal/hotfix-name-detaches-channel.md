@@ -12,3 +12,5 @@ Case `hotfix_name_detaches_channel`, found by an independent model tester (a rev
 **Cost.** None known.
 
 **Tests.** The case. The tester saw it fail 3 of 3 times before the fix.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

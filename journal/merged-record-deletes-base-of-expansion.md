@@ -11,3 +11,5 @@ Case `merged_record_deletes_base_of_expansion`, found by an independent model te
 **Cost.** Such an update of the game can keep old files.
 
 **Tests.** The case. The tester saw it fail 3 of 3 times before the fix.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

@@ -10,3 +10,5 @@ and its expansion, a fetch of `442/1.0` or `442/beta` deleted the game.
 **Cost.** Such a fetch needs common paths. Versions whose names are under another prefix still match by name.
 
 **Test.** `tests/e2e/cases/outputs/merged_record_deletes_game_by_version_name.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

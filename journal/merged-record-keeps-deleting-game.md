@@ -11,3 +11,5 @@ starts a new record.
 merged until `OUTPUT.rankcast` is removed.
 
 **Test.** `tests/e2e/cases/outputs/merged_record_keeps_deleting_game.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

@@ -7,8 +7,7 @@ Case `merged_record_with_longer_number_deletes_game`, found by an independent mo
 **Cause.** `are_sibling_names()` requires equally many fields, to tell the channel `1.2/linux` from its version `1.2.0/linux`. A record does not say
 which of its keys are channels.
 
-**Fix.** Open. Without that condition, `numbered_channel_keeps_files_of_old_version` fails. Asking the network which keys are channels is untried.
+**Fix.** The comparison of channels is gone. An unconfirmed channel is no evidence in a record with several series of names; see [product-identity.md](product-identity.md),
+also for the cost.
 
-**Cost.** None.
-
-**Tests.** The case, which is expected to fail.
+**Tests.** The case, and `UnconfirmedRecordTest`.

@@ -13,3 +13,5 @@ for a product that was fetched by both `1/stable` and `2/stable`. Dropping the s
 other product.
 
 **Test.** `tests/e2e/cases/outputs/numbered_channel_keeps_files_of_old_version.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

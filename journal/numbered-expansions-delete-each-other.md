@@ -18,3 +18,5 @@ an unrelated name and few common paths. Its changed files are then displaced ins
 
 **Test.** `tests/e2e/cases/outputs/numbered_expansions_delete_each_other.py`, and `ProductIdentityTest.NumberedExpansionsKeepTheirFiles` and
 `ExpansionWithItsGameAsTheBaseKeepsTheGame`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

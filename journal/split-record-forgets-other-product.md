@@ -13,3 +13,5 @@ record would keep the expansion's earlier version names, and a fetch of one woul
 channel's parent, and the warning of the separating fetch can name the wrong product.
 
 **Test.** `tests/e2e/cases/outputs/split_record_forgets_other_product.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

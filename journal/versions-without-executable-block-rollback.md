@@ -10,3 +10,5 @@ fetch of the previous version exited 6.
 **Cost.** Trees without any common program still stay separate. Common bytes alone were rejected as proof, because expansions share runtime files.
 
 **Test.** `tests/e2e/cases/outputs/versions_without_executable_block_rollback.py`.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

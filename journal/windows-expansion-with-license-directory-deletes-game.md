@@ -14,3 +14,5 @@ conflicting paths without case.
 **Cost.** Windows versions without `--base` whose conflict differs in case stay side by side.
 
 **Tests.** The case. The tester saw it fail 3 of 3 times before the fix.
+
+The rules in [product-identity.md](product-identity.md) have since replaced this one.

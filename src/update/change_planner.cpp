@@ -46,6 +46,7 @@ class ChangePlanner {
   /// product.
   [[nodiscard]] const FileTable* find_installed_files() const {
     if (products_->own_product) return &products_->own_product->files;
+    if (keeps_retired_files(*local_)) return nullptr;
     for (size_t index = 0; index < files_->get_entries().size(); ++index) {
       if (is_file_type(local_->get_entry(index).type)) return &local_->get_index().retired_files;
     }
@@ -139,12 +140,43 @@ class ChangePlanner {
     return {};
   }
 
+  /// Returns whether `path` is or is in a path where the installed and the new version both have a file.
+  [[nodiscard]] bool is_under_own_file(std::string_view path) const {
+    const auto has_file = [&](const FileTable& files) {
+      const std::optional<size_t> index = files.find_entry(path);
+      return index && files.get_entries()[*index].type != EntryType::kDirectory;
+    };
+    for (; !path.empty(); path = get_parent_path(path)) {
+      if (has_file(*files_)) return has_file(products_->own_product->files);
+    }
+    return false;
+  }
+
+  /// Another product has displaced a file of this one with a directory. The file now displaces its entries.
+  Result<> add_overriding_paths(const FileTable& other_files) {
+    for (const TreeEntry& entry : other_files.get_entries()) {
+      const std::string path = entry.get_path();
+      if (!is_under_own_file(entry.directory) || plan_->root.relocated_directories.contains(path)) continue;
+      auto removal = describe_entry(path);
+      RANKCAST_RETURN_IF_ERROR(removal);
+      if (!*removal || (*removal)->content != get_listed_content(other_files, entry) ||
+          is_mount_point(**removal))
+        continue;
+      if (entry.type != EntryType::kDirectory) (*removal)->reason = RemovalReason::kDisplaced;
+      plan_->removals.push_back(std::move(**removal));
+    }
+    return {};
+  }
+
   Result<> plan_obsolete_paths() {
     if (const FileTable* installed_files = find_installed_files())
       RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(*installed_files));
     for (const ProductRecord& record : products_->merged_products)
       RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record.files));
-    if (!products_->merged_products.empty()) {
+    for (const ProductRecord& record : products_->other_products) {
+      if (products_->own_product) RANKCAST_RETURN_IF_ERROR(add_overriding_paths(record.files));
+    }
+    if (!products_->merged_products.empty() || !products_->other_products.empty()) {
       std::ranges::sort(plan_->removals, {}, &Removal::path);
       plan_->removals.erase(std::ranges::unique(plan_->removals, {}, &Removal::path).begin(),
                             plan_->removals.end());
@@ -293,8 +325,9 @@ class ChangePlanner {
         *names, [&](const std::string& other) { return !obsolete_names.contains(other); });
     return make_error(ErrorCode::kIo,
                       "the release replaces a directory with a file or link, but {} is in it and belongs to "
-                      "no release; move it away",
-                      (plan_->root.path / directory / *name).string());
+                      "{}; move it away",
+                      (plan_->root.path / directory / *name).string(),
+                      is_listed_by_other_product(prefix + *name) ? "another product" : "no release");
   }
 
   [[nodiscard]] tl::unexpected<Error> make_refusal(const std::string& path, std::string_view reason) const {
@@ -314,8 +347,18 @@ class ChangePlanner {
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };
 
-Result<> add_retired_files(FileSystem& file_system, const FileTable& retired_files, CommitPlan& plan) {
+Result<> add_retired_files(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan) {
+  const FileTable& retired_files = index.retired_files;
   PathInspector inspector(file_system, plan.root);
+  PathList changed_paths;
+  for (const Removal& removal : plan.removals) {
+    if (removal.reason == RemovalReason::kDisplaced) changed_paths.insert(removal.path);
+  }
+  if (is_possible_expansion(
+          index,
+          [&](const TreeEntry& entry) { return inspector.get_status(entry.get_path()) != std::nullopt; },
+          [&](const TreeEntry& entry) { return changed_paths.contains(entry.get_path()); }))
+    return {};
   for (const TreeEntry& entry : retired_files.get_entries()) {
     const auto status = inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
@@ -330,6 +373,17 @@ Result<> add_retired_files(FileSystem& file_system, const FileTable& retired_fil
 }
 
 }  // namespace
+
+bool keeps_retired_files(const LocalTree& local) {
+  const TreeIndex& index = local.get_index();
+  const auto get_local_entry = [&](const TreeEntry& entry) -> const LocalEntry& {
+    return local.get_entry(*index.find_path(entry.get_path()));
+  };
+  const auto is_present = [&](const TreeEntry& entry) { return is_file_type(get_local_entry(entry).type); };
+  return is_possible_expansion(index, is_present, [&](const TreeEntry& entry) {
+    return is_present(entry) && !get_local_entry(entry).has_same_content;
+  });
+}
 
 Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
                       CommitPlan& plan) {
@@ -362,8 +416,7 @@ Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, Co
                              .content = *content});
   }
   // As in any output without a record, the retired paths count only beside a file of the product.
-  if (!plan.removals.empty())
-    RANKCAST_RETURN_IF_ERROR(add_retired_files(file_system, index.retired_files, plan));
+  if (!plan.removals.empty()) RANKCAST_RETURN_IF_ERROR(add_retired_files(file_system, index, plan));
   std::ranges::sort(plan.removals, std::greater(), &Removal::path);
   return {};
 }

@@ -351,7 +351,7 @@ Result<> DirectoryCommit::finish_commit() {
   // These two need no free space, so a full disk cannot keep the launcher from starting the new version.
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
   RANKCAST_RETURN_IF_ERROR(remove_marker());
-  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->product_keys, *index_));
+  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->name, plan_->product_keys, *index_));
   std::ignore = locations_->remove_all_entries();
   return log_.remove_plan();
 }

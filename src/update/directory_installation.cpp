@@ -56,6 +56,8 @@ class DirectoryInstallation final : public Installation {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
     RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
+    if (!products_.own_product && !products_.similar_product && keeps_retired_files(local))
+      products_.similar_product = "";
     similar_product_ = std::exchange(products_, {}).similar_product;
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*file_system_, *locations_, files, plan_));
@@ -215,8 +217,8 @@ class DirectoryInstallation final : public Installation {
     if (!defers_commit_ || !deferred_commit_) return {};
     const auto& [plan, index] = *deferred_commit_;
     const ProductRecord record = make_product_record(plan.product_keys, index);
-    if (has_common_key(plan_.product_keys, record.keys) ||
-        find_replaced_product({&record, 1}, {plan_.name}, *index_) ||
+    if ((products_.own_product && inherits_product_keys(record.keys, *products_.own_product)) ||
+        find_replaced_product({&record, 1}, {plan_.name, requested_name_}, *index_) ||
         has_common_base(record, plan_.name, *index_))
       return {};
     return make_error(ErrorCode::kIo,

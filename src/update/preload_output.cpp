@@ -3,8 +3,8 @@
 #include "content/name_record.hpp"
 #include "update/download_planner.hpp"
 #include "update/preload_reader.hpp"
-#include "update/product_identity.hpp"
 #include "update/state_directory.hpp"
+#include "update/version_names.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,8 +1,7 @@
 #include "update/product_identity.hpp"
 
-#include <charconv>
-
 #include "update/entry_content.hpp"
+#include "update/version_names.hpp"
 
 namespace rankcast {
 namespace {
@@ -11,190 +10,198 @@ namespace {
 /// in this.
 constexpr uint64_t kIncidentalBytesDivisor = 100;
 
-constexpr std::string_view kDigits = "0123456789";
-constexpr uint64_t kMaxPrecedingDistance = 4;
-constexpr size_t kMaxPrecedingNameCount = 20;
-
-/// Returns the offset of the version number in `component`, which it extends to the end of.
-std::optional<size_t> find_version_number(std::string_view component) {
-  const size_t offset = component.find_first_of(kDigits);
-  if (offset == std::string_view::npos) return std::nullopt;
-  const std::string_view prefix = component.substr(0, offset);
-  const std::string_view number = component.substr(offset);
-  if (number.find_first_not_of("0123456789.-_") != std::string_view::npos) return std::nullopt;
-  if (prefix.empty() || prefix == "v" || prefix == "V") return 0;
-  return number.find('.') == std::string_view::npos ? std::nullopt : std::optional(offset);
-}
-
-// Only the name of the version is compared. In that of a channel, the last number identifies the product.
-bool has_common_pattern(const std::string& version_name, const ProductKeys& keys) {
-  return !version_name.empty() &&
-         std::ranges::count(keys, make_name_pattern(version_name), make_name_pattern) > 0;
-}
-
-bool has_key_numbered_alike(const std::string& version_name, const ProductKeys& keys) {
-  return std::ranges::any_of(keys,
-                             [&](const std::string& key) { return are_numbered_alike(version_name, key); });
-}
-
-bool lacks_product_name(const ProductKeys& keys) {
-  return std::ranges::any_of(keys, [](const std::string& key) { return !key.starts_with('/'); });
-}
-
-/// Replaces the rest of the last component that has a number, from that number on.
-std::string make_loose_name_pattern(std::string_view name) {
-  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
-    const size_t offset = prefix.find_first_of(kDigits, prefix.rfind('/') + 1);
-    if (offset == std::string_view::npos) continue;
-    // A number that starts a word, as in "4k-textures", is no version number.
-    const size_t end = prefix.find_first_not_of(kDigits, offset);
-    if (end != std::string_view::npos && std::string_view(".-_+").find(prefix[end]) == std::string_view::npos)
-      continue;
-    return fmt::format("{}*{}", name.substr(0, offset), name.substr(prefix.size()));
-  }
-  return std::string(name);
-}
-
-/// Returns whether the names differ only in a number, which has equally many fields in both. That excludes
-/// the channel "1.2/linux" and its version "1.2.0/linux".
-bool are_sibling_names(const std::string& left, const std::string& right) {
-  const auto count_separators = [](const std::string& name) {
-    return std::ranges::count_if(
-        name, [](char character) { return character == '.' || character == '-' || character == '_'; });
-  };
-  return left != right && make_name_pattern(left) == make_name_pattern(right) &&
-         count_separators(left) == count_separators(right);
-}
-
 /// A build for Windows has no executable bits.
 bool is_program_entry(const TreeEntry& entry) {
-  return entry.type == EntryType::kExecutable || convert_to_lower_case(entry.get_path()).ends_with(".exe");
+  return entry.type == EntryType::kExecutable ||
+         (entry.type == EntryType::kFile && convert_to_lower_case(entry.get_path()).ends_with(".exe"));
 }
 
-/// Such tables cannot be installed together, if `ignores_case` describes the file system.
-bool has_file_at_directory_path(const FileTable& files, const FileTable& other_files, bool ignores_case) {
-  const auto get_key = [ignores_case](const TreeEntry& entry) {
-    return ignores_case ? convert_to_lower_case(entry.get_path()) : std::string(entry.get_path());
-  };
-  PathList directories;
+/// The files and links of one tree, in relation to another tree.
+struct TreeShare {
+  size_t count = 0;
+  uint64_t size_bytes = 0;
+  size_t common_count = 0;  ///< Of the paths that the other tree lists, in any case.
+  uint64_t common_bytes = 0;
+  uint64_t unchanged_bytes = 0;
+  size_t retired_count = 0;  ///< Of the paths that the other tree has recorded as dropped.
+  bool has_own_program = false;
+  bool has_common_program = false;
+  bool has_changed_program = false;
+  bool has_file_at_directory = false;
+
+  [[nodiscard]] bool is_contained() const { return count > 0 && common_count == count; }
+  [[nodiscard]] bool is_mostly_retired() const { return 2 * retired_count > count - common_count; }
+};
+
+TreeShare measure_tree_share(const FileTable& files, const FileTable& other_files,
+                             const std::function<bool(const std::string&)>& is_retired) {
+  std::map<std::string, size_t> respelled_indexes;
   for (const TreeEntry& entry : other_files.get_entries()) {
-    if (entry.type == EntryType::kDirectory) directories.insert(get_key(entry));
+    if (std::string path = entry.get_path(); !files.find_entry(path))
+      respelled_indexes.emplace(convert_to_lower_case(std::move(path)), other_files.get_entry_index(entry));
   }
-  return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
-    return entry.type != EntryType::kDirectory && directories.contains(get_key(entry));
-  });
+  TreeShare share{.size_bytes = files.get_stream_size()};
+  for (const TreeEntry& entry : files.get_entries()) {
+    if (entry.type == EntryType::kDirectory) continue;
+    ++share.count;
+    const std::string path = entry.get_path();
+    std::optional<size_t> match = other_files.find_entry(path);
+    if (const auto respelled = respelled_indexes.find(convert_to_lower_case(path));
+        !match && respelled != respelled_indexes.end() && !is_retired(path))
+      match = respelled->second;
+    if (!match) {
+      share.retired_count += is_retired(path) ? 1 : 0;
+      share.has_own_program |= is_program_entry(entry);
+      continue;
+    }
+    const TreeEntry& other_entry = other_files.get_entries()[*match];
+    ++share.common_count;
+    if (other_entry.type == EntryType::kDirectory) {
+      share.has_file_at_directory = true;
+      continue;
+    }
+    share.common_bytes += entry.range.size_bytes;
+    const bool is_changed = get_listed_content(files, entry) != get_listed_content(other_files, other_entry);
+    share.unchanged_bytes += is_changed ? 0 : entry.range.size_bytes;
+    share.has_common_program |= is_program_entry(entry);
+    share.has_changed_program |= is_changed && is_program_entry(entry);
+  }
+  return share;
 }
 
-/// Compares the files and links of an installed product with those of a new version.
+/// Compares an installed product with a new version. Each rule is symmetric, because a match gives the
+/// version the product's names, so that a later fetch of the product deletes the version's files.
 class FileOverlap {
  public:
   FileOverlap(const ProductRecord& record, const TreeIndex& index)
-      : installed_bytes_(record.files.get_stream_size()), new_bytes_(index.files.get_stream_size()) {
-    for (const TreeEntry& entry : record.files.get_entries()) {
-      if (entry.type == EntryType::kDirectory) continue;
-      ++installed_count_;
-      if (const std::optional<size_t> match = index.files.find_entry(entry.get_path())) {
-        const TreeEntry& new_entry = index.files.get_entries()[*match];
-        add_common_path(
-            entry, new_entry,
-            get_listed_content(record.files, entry) != get_listed_content(index.files, new_entry));
-      } else {
-        retired_count_ += index.retired_files.find_entry(entry.get_path()) ? 1 : 0;
-        drops_executable_ |= is_program_entry(entry);
-      }
-    }
-    for (const TreeEntry& entry : index.files.get_entries()) {
-      if (entry.type == EntryType::kDirectory) continue;
-      ++new_count_;
-      restored_count_ += record.retired_files.contains(entry.get_path()) ? 1 : 0;
-    }
-  }
+      : installed_(measure_tree_share(
+            record.files, index.files,
+            [&](const std::string& path) { return index.retired_files.find_entry(path).has_value(); })),
+        version_(
+            measure_tree_share(index.files, record.files,
+                               [&](const std::string& path) { return record.retired_files.contains(path); })),
+        has_base_(!index.delta_segments.empty()) {}
 
-  /// For names that differ only in a number, which can also identify an expansion. Expansions overwrite each
-  /// other's files and ship the same tools, so neither suffices.
-  [[nodiscard]] bool confirms_similar_name() const {
-    if (has_lineage() || (has_retired_path() && has_common_majority())) return true;
-    if (common_count_ == installed_count_ &&
-        (has_changed_file_ || has_common_executable_ || has_substantial_bytes()))
-      return true;
-    if (!has_substantial_bytes()) return false;
-    if (common_count_ == new_count_ && (has_common_executable_ || 2 * unchanged_bytes_ >= new_bytes_))
-      return true;
-    return (has_common_majority() && has_common_executable_) || has_large_overlap();
+  [[nodiscard]] bool has_common_path() const { return installed_.common_count > 0; }
+  [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
+  [[nodiscard]] bool has_equal_programs() const {
+    return !installed_.has_own_program && !version_.has_own_program;
   }
-
-  /// For names that are numbered alike.
-  [[nodiscard]] bool confirms_numbered_name() const {
-    return has_lineage() && (has_common_executable_ || has_common_majority());
+  [[nodiscard]] bool has_common_program() const {
+    return installed_.has_common_program || version_.has_common_program;
   }
-
-  /// An expansion can override the program or most files of its game, but not both and most of its bytes too.
-  /// It can have its game as `--base`.
-  [[nodiscard]] bool confirms_any_name() const {
-    if (has_lineage() && has_large_overlap() && !drops_executable_) return true;
-    return has_common_majority() &&
-           (common_count_ == installed_count_ || (has_common_executable_ && has_most_installed_bytes()));
+  [[nodiscard]] bool has_changed_program() const {
+    return installed_.has_changed_program || version_.has_changed_program;
   }
-
-  [[nodiscard]] bool confirms_unknown_name() const {
-    return has_lineage() && has_common_majority() && !drops_executable_;
-  }
-
-  [[nodiscard]] bool drops_executable() const { return drops_executable_; }
-  [[nodiscard]] bool has_common_executable() const { return has_common_executable_; }
-  [[nodiscard]] bool has_common_path() const { return common_count_ > 0; }
-  [[nodiscard]] bool has_common_program() const { return has_common_program_ && has_substantial_bytes(); }
+  [[nodiscard]] bool has_common_majority() const { return 2 * installed_.common_count > get_larger_count(); }
+  [[nodiscard]] bool has_substantial_bytes() const { return has_common_fraction(kIncidentalBytesDivisor); }
 
   /// Only `--base` records the files that a version drops. This holds if it explains most of the paths that
   /// one of the two lacks.
   [[nodiscard]] bool has_lineage() const {
-    return 2 * retired_count_ > installed_count_ - common_count_ ||
-           2 * restored_count_ > new_count_ - common_count_;
+    return installed_.is_mostly_retired() || version_.is_mostly_retired();
+  }
+
+  /// An index lists only the paths that the last few versions on its branch have dropped.
+  [[nodiscard]] bool has_partial_lineage() const {
+    return installed_.retired_count + version_.retired_count > 0 && has_common_majority();
+  }
+
+  /// Returns whether the later of two versions only adds paths. `--base` then records nothing.
+  [[nodiscard]] bool only_adds_paths(bool is_version_later) const {
+    return (is_version_later ? installed_ : version_).is_contained() &&
+           (has_common_program() || has_substantial_bytes() || (is_version_later && has_base_));
+  }
+
+  /// An expansion that adds no path changes its files.
+  [[nodiscard]] bool is_version_mostly_installed() const {
+    return 2 * version_.unchanged_bytes >= version_.size_bytes;
+  }
+
+  /// Returns whether each tree overwrites so much of the other that the two cannot work in one directory.
+  [[nodiscard]] bool overwrites_product(bool has_common_pattern) const {
+    if (!has_equal_programs() || !has_common_fraction(2)) return false;
+    if (4 * installed_.common_count > 3 * get_larger_count())
+      return has_common_pattern || has_common_program();
+    if (has_common_pattern && has_common_program() && (installed_.is_contained() || version_.is_contained()))
+      return true;
+    const bool has_type_conflict = installed_.has_file_at_directory || version_.has_file_at_directory;
+    return has_changed_program() && (has_common_majority() || (has_common_pattern && has_type_conflict));
   }
 
  private:
-  void add_common_path(const TreeEntry& installed_entry, const TreeEntry& new_entry, bool is_changed) {
-    ++common_count_;
-    common_installed_bytes_ += installed_entry.range.size_bytes;
-    common_new_bytes_ += new_entry.range.size_bytes;
-    has_changed_file_ |= is_changed;
-    unchanged_bytes_ += is_changed ? 0 : new_entry.range.size_bytes;
-    has_common_executable_ |= installed_entry.type == EntryType::kExecutable;
-    has_common_program_ |= is_program_entry(installed_entry);
+  [[nodiscard]] size_t get_larger_count() const { return std::max(installed_.count, version_.count); }
+  [[nodiscard]] bool has_common_fraction(uint64_t divisor) const {
+    return installed_.common_bytes >= installed_.size_bytes / divisor &&
+           version_.common_bytes >= version_.size_bytes / divisor;
   }
 
-  [[nodiscard]] bool has_common_majority() const {
-    return 2 * common_count_ > std::max(installed_count_, new_count_);
-  }
-  [[nodiscard]] bool has_retired_path() const { return retired_count_ + restored_count_ > 0; }
-  [[nodiscard]] bool has_large_overlap() const {
-    return 4 * common_count_ > 3 * std::max(installed_count_, new_count_) && has_most_installed_bytes() &&
-           2 * common_new_bytes_ >= new_bytes_;
-  }
-  [[nodiscard]] bool has_most_installed_bytes() const {
-    return 2 * common_installed_bytes_ >= installed_bytes_;
-  }
-  [[nodiscard]] bool has_substantial_bytes() const {
-    return common_installed_bytes_ >= installed_bytes_ / kIncidentalBytesDivisor &&
-           common_new_bytes_ >= new_bytes_ / kIncidentalBytesDivisor;
-  }
-
-  uint64_t installed_bytes_;
-  uint64_t new_bytes_;
-  uint64_t common_installed_bytes_ = 0;
-  uint64_t common_new_bytes_ = 0;
-  size_t installed_count_ = 0;
-  size_t new_count_ = 0;
-  size_t common_count_ = 0;
-  uint64_t unchanged_bytes_ = 0;
-  size_t retired_count_ = 0;   ///< Installed paths that the version has dropped.
-  size_t restored_count_ = 0;  ///< Paths of the version that the installed one has dropped.
-  bool drops_executable_ = false;
-
-  bool has_changed_file_ = false;
-  bool has_common_executable_ = false;
-  bool has_common_program_ = false;
+  TreeShare installed_;
+  TreeShare version_;
+  bool has_base_;
 };
+
+bool lacks_product_name(const ProductKeys& keys) {
+  return std::ranges::any_of(
+      keys, [](const std::string& key) { return !is_name_key(key) && !is_confirmation_key(key); });
+}
+
+/// Returns whether the names of `record`, other than `channel`, form several series of versions.
+bool has_separate_series(const ProductRecord& record, const std::string& channel) {
+  std::vector<std::string_view> names(record.keys.begin(), record.keys.end());
+  std::erase_if(names, [&](std::string_view key) { return !is_name_key(key) || key == channel; });
+  return have_separate_series(std::move(names));
+}
+
+/// Returns whether the names of `record` suggest that release 968c958 has merged several products in it.
+bool is_merged_record(const ProductRecord& record, const ProductRequest& request) {
+  const std::string channel = request.requested_name == request.version_name ? "" : request.requested_name;
+  if (has_separate_series(record, channel)) return true;
+  const std::string_view directory = get_common_directory(channel, request.version_name);
+  return record.keys.contains(channel) && std::ranges::any_of(record.keys, [&](const std::string& key) {
+           return is_name_key(key) && !key.starts_with(directory);
+         });
+}
+
+/// Returns the names that are known to belong to the files of `record`, or to other versions of them.
+std::vector<std::string> list_trusted_names(const ProductRecord& record, const ProductRequest& request) {
+  const bool is_merged = is_merged_record(record, request);
+  std::vector<std::string> names;
+  std::ranges::copy_if(record.keys, std::back_inserter(names), [&](const std::string& key) {
+    return is_name_key(key) && (!is_merged || has_confirmed_name(record, key));
+  });
+  return names;
+}
+
+/// The publisher has numbered the two as versions, and `--base` or their paths show that one follows the
+/// other.
+bool is_numbered_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+  const std::string& name = request.version_name;
+  const FileOverlap overlap(record, index);
+  return std::ranges::any_of(list_trusted_names(record, request), [&](const std::string& other_name) {
+    if (other_name == name || !are_numbered_alike(name, other_name)) return false;
+    const bool is_later = has_lower_number(other_name, name);
+    if (overlap.only_adds_paths(is_later) &&
+        (is_later || record.keys.contains(name) || overlap.is_version_mostly_installed()))
+      return true;
+    if (have_common_pattern(name, other_name)) return overlap.has_lineage() || overlap.has_partial_lineage();
+    return overlap.has_lineage() && (overlap.has_common_program() || overlap.has_common_majority());
+  });
+}
+
+bool has_key_with_pattern(const ProductRecord& record, const std::string& name) {
+  return std::ranges::any_of(record.keys, std::bind_front(have_common_pattern, name));
+}
+
+bool is_overwritten_product(const ProductRecord& record, const std::string& name, const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
+  if (overlap.has_equal_paths() || overlap.overwrites_product(has_key_with_pattern(record, name)))
+    return true;
+  // Release 3e2d03f has itself deleted the files that its version has dropped.
+  if (name.empty()) return overlap.has_lineage();
+  return lacks_product_name(record.keys) && overlap.has_lineage() && overlap.has_common_majority() &&
+         overlap.has_equal_programs();
+}
 
 }  // namespace
 
@@ -202,121 +209,86 @@ bool has_common_key(const ProductKeys& left, const ProductKeys& right) {
   return std::ranges::any_of(left, [&](const std::string& key) { return right.contains(key); });
 }
 
-std::string make_name_pattern(std::string_view name) {
-  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
-    const size_t offset = prefix.rfind('/') + 1;
-    if (const std::optional<size_t> number_offset = find_version_number(prefix.substr(offset)))
-      return fmt::format("{}*{}", name.substr(0, offset + *number_offset), name.substr(prefix.size()));
-  }
-  return std::string(name);
+std::string make_confirmation_key(std::string_view name, const FileTable& files) {
+  return fmt::format("={}{}", files.get_stream_size(), name);
 }
 
-std::vector<std::string> list_preceding_names(const std::string& name) {
-  const std::string pattern = make_name_pattern(name);
-  if (pattern == name) return {};
-  const size_t begin = std::ranges::mismatch(name, pattern).in1 - name.begin();
-  const size_t end = std::min(name.find('/', begin), name.size());
-  std::vector<std::string> names;
-  for (size_t field_end = end; field_end > begin && names.size() < kMaxPrecedingNameCount;) {
-    const size_t last = name.find_last_of(kDigits, field_end - 1);
-    if (last == std::string::npos || last < begin) break;
-    const size_t first = name.find_last_not_of(kDigits, last) + 1;
-    uint64_t number = 0;
-    std::from_chars(&name[first], &name[last] + 1, number);
-    const size_t width = name[first] == '0' ? last + 1 - first : 0;
-    const auto add_name = [&](uint64_t distance, std::string_view suffix) {
-      names.push_back(fmt::format("{}{:0{}}{}", name.substr(0, first), number - distance,
-                                  std::max<size_t>(width, 1), suffix));
-    };
-    const std::string suffix = name.substr(last + 1);
-    for (uint64_t distance = 1; distance <= std::min(number, kMaxPrecedingDistance); ++distance)
-      add_name(distance, suffix);
-    // 2.0 can follow 1.1 to 1.9.
-    for (char digit = '9'; number > 0 && suffix.starts_with(".0") && digit > '0'; --digit)
-      add_name(1, fmt::format(".{}{}", digit, suffix.substr(2)));
-    field_end = first;
-  }
-  return names;
+bool has_confirmed_name(const ProductRecord& record, std::string_view name) {
+  return record.keys.contains(make_confirmation_key(name, record.files));
 }
 
-bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request) {
-  const std::string version_pattern = make_name_pattern(request.version_name);
-  const bool has_requested_channel = !request.requested_name.empty() &&
-                                     request.requested_name != request.version_name &&
-                                     record.keys.contains(request.requested_name);
-  const auto is_channel_of_version = [&](const std::string& key) {
-    if (has_requested_channel) return key == request.requested_name;
-    if (key == request.version_name) return false;
-    // "440/stable" is a channel of "440/1.0", also if the request does not name it.
-    return version_pattern.starts_with(fmt::format("{}/", get_parent_path(key)));
-  };
-  return std::ranges::any_of(record.keys, [&](const std::string& channel) {
-    // A channel whose name ends with its number, such as "game/1.2", belongs to a series of versions.
-    return is_channel_of_version(channel) && !make_name_pattern(channel).ends_with('*') &&
-           std::ranges::any_of(record.keys,
-                               [&](const std::string& key) { return are_sibling_names(channel, key); });
+bool is_requested_product(const ProductRecord& record, const ProductRequest& request,
+                          const TreeIndex& index) {
+  const std::string& name = request.version_name;
+  const std::string& channel = request.requested_name;
+  if (has_confirmed_name(record, name) || has_confirmed_name(record, channel)) return true;
+  if (is_name_key(channel) && channel != name && record.keys.contains(channel) &&
+      !is_merged_record(record, request))
+    return true;
+  // Release 968c958 has also merged "dlc/1001" and "dlc/1002", whose names look like those of versions.
+  const auto is_requested = [&](const std::string& key) { return key == name || key == channel; };
+  return is_name_key(name) && record.keys.contains(name) &&
+         (std::ranges::all_of(record.keys, is_requested) || FileOverlap(record, index).has_equal_paths());
+}
+
+void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name) {
+  const bool is_merged = has_separate_series(record, {});
+  ProductKeys other_keys = record.keys;
+  std::erase_if(other_keys, [&](const std::string& key) {
+    return is_merged && are_numbered_alike(key, version_name) && !has_confirmed_name(record, key);
   });
+  std::erase_if(other_keys, [&](const std::string& key) { return keys.contains(key); });
+  // A record without a name could never be replaced.
+  if (std::ranges::all_of(other_keys, is_confirmation_key))
+    other_keys = {fmt::format("a product merged with {}", version_name)};
+  record.keys = std::move(other_keys);
 }
 
 bool has_common_base(const ProductRecord& record, const std::string& version_name, const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
   bool has_common_retired_file = false;
   for (const TreeEntry& entry : index.retired_files.get_entries()) {
     if (!record.retired_files.contains(entry.get_path())) continue;
-    // Two expansions that have their game as `--base` both drop its program.
-    if (is_program_entry(entry)) return false;
+    // Two expansions that have their game as `--base` both drop its program, and can ship the same tool.
+    if (is_program_entry(entry) && !overlap.has_changed_program()) return false;
     has_common_retired_file = true;
   }
-  return has_common_retired_file && has_common_pattern(version_name, record.keys) &&
-         FileOverlap(record, index).has_common_program();
+  return has_common_retired_file && has_key_with_pattern(record, version_name) &&
+         overlap.has_common_program() && overlap.has_substantial_bytes();
+}
+
+bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,
+                           const EntryPredicate& is_changed) {
+  const auto has_program = [](const FileTable& files, const EntryPredicate& predicate) {
+    return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
+      return is_program_entry(entry) && predicate(entry);
+    });
+  };
+  return has_program(index.retired_files, is_present) && !has_program(index.files, is_changed);
 }
 
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {
   return FileOverlap(record, index).has_lineage();
 }
 
-bool are_numbered_alike(std::string_view left, std::string_view right) {
-  return !left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right);
-}
-
-bool is_similar_product(const ProductRecord& record, const std::string& version_name,
-                        const TreeIndex& index) {
+bool is_similar_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
   const FileOverlap overlap(record, index);
-  return overlap.has_lineage() ||
+  return overlap.has_lineage() || overlap.has_common_majority() ||
+         (is_name_key(request.requested_name) && record.keys.contains(request.requested_name)) ||
          (overlap.has_common_path() &&
-          (has_common_pattern(version_name, record.keys) || lacks_product_name(record.keys)));
+          (has_key_with_pattern(record, request.version_name) || lacks_product_name(record.keys)));
 }
 
 std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records,
                                             const ProductRequest& request, const TreeIndex& index) {
-  const std::string& name = request.version_name;
-  const auto has_key = [](const std::string& key, const ProductRecord& record) {
-    return !key.empty() && record.keys.contains(key);
-  };
   const std::array<std::function<bool(const ProductRecord&)>, 4> rules{
-      [&](const ProductRecord& record) {
-        return (has_key(name, record) || has_key(request.requested_name, record)) &&
-               !has_sibling_channel(record, request);
-      },
+      [&](const ProductRecord& record) { return is_requested_product(record, request, index); },
       [&](const ProductRecord& record) {
         return request.adopts_unnamed_product && record.keys.contains(kUnknownProductKey);
       },
+      [&](const ProductRecord& record) { return is_numbered_version(record, request, index); },
       [&](const ProductRecord& record) {
-        if (!has_common_pattern(name, record.keys)) return false;
-        const FileOverlap overlap(record, index);
-        // A merged record can have the names of an expansion, and the files of its `--base`.
-        if (overlap.drops_executable() && has_sibling_channel(record, request)) return false;
-        const bool ignores_case = overlap.has_common_executable();
-        return overlap.confirms_similar_name() ||
-               (overlap.has_common_program() &&
-                (has_file_at_directory_path(record.files, index.files, ignores_case) ||
-                 has_file_at_directory_path(index.files, record.files, ignores_case)));
-      },
-      [&](const ProductRecord& record) {
-        const FileOverlap overlap(record, index);
-        return overlap.confirms_any_name() ||
-               (has_key_numbered_alike(name, record.keys) && overlap.confirms_numbered_name()) ||
-               (name.empty() && overlap.has_lineage()) ||
-               (lacks_product_name(record.keys) && overlap.confirms_unknown_name());
+        return is_overwritten_product(record, request.version_name, index);
       }};
   for (const auto& is_replaced : rules) {
     if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())

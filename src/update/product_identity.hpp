@@ -8,7 +8,7 @@
 
 namespace rankcast {
 
-/// The names and channels by which a product was fetched.
+/// The names and channels by which a product was fetched, and their confirmations.
 using ProductKeys = std::set<std::string>;
 
 /// The key of a record from state format 1, which has no name.
@@ -33,24 +33,32 @@ struct ProductRecord {
 
 bool has_common_key(const ProductKeys& left, const ProductKeys& right);
 
-/// Replaces the last version number with "*". That is a whole component such as "7" or "v7", or a number with
-/// a period in one.
-std::string make_name_pattern(std::string_view name);
+inline bool is_name_key(std::string_view key) { return key.starts_with('/'); }
+inline bool is_confirmation_key(std::string_view key) { return key.starts_with('='); }
 
-/// Returns whether the names differ only from the start of their last number on, as "build-7" and "build-8"
-/// or "2.0" and "2.0-hotfix" do.
-bool are_numbered_alike(std::string_view left, std::string_view right);
+/// Returns the key which states that `files` are a version of the product `name`. A name without it comes
+/// from release 968c958, which has also put the names of separate products into one record. That release
+/// keeps the key, but invalidates it when it installs other files.
+std::string make_confirmation_key(std::string_view name, const FileTable& files);
 
-/// Returns likely names of the versions before `name`, with the nearest first.
-std::vector<std::string> list_preceding_names(const std::string& name);
+bool has_confirmed_name(const ProductRecord& record, std::string_view name);
 
-/// Returns whether the record has a channel of the requested version and one that differs only in a number,
-/// as "440/stable" and "441/stable" do. Release 968c958 has merged such products, so only the files can show
-/// that they are one.
-bool has_sibling_channel(const ProductRecord& record, const ProductRequest& request);
+/// Returns whether the requested name or channel identifies the files of `record`.
+bool is_requested_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
+
+/// For a record with some of the `keys` of a version that is installed beside it. It keeps the other
+/// products' names.
+void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name);
 
 /// Returns whether the two have one program, names that differ only in a number, and a common `--base`.
 bool has_common_base(const ProductRecord& record, const std::string& version_name, const TreeIndex& index);
+
+using EntryPredicate = std::function<bool(const TreeEntry&)>;
+
+/// For an output without a record of the version's base. Returns whether the version drops a program that is
+/// present and changes none, as an expansion does that has its game as `--base`.
+bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,
+                           const EntryPredicate& is_changed);
 
 /// Returns whether `--base` connects the two.
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);
@@ -62,6 +70,6 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
 
 /// Returns whether the version can be meant to replace `record`, which then keeps files that the version
 /// lacks.
-bool is_similar_product(const ProductRecord& record, const std::string& version_name, const TreeIndex& index);
+bool is_similar_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
 
 }  // namespace rankcast

@@ -83,14 +83,19 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
       .value_or(*records);
 }
 
-/// Keeps a record that release 968c958 has merged, if the version with `keys` is installed beside it. Its
-/// keys do not show which product has its files, so it gets one key that is no name and matches no request.
-void detach_merged_records(std::vector<ProductRecord>& records, const ProductKeys& keys) {
-  for (ProductRecord& record : records) {
-    if (!has_common_key(keys, record.keys) || std::ranges::includes(keys, record.keys)) continue;
-    if (std::ranges::any_of(keys, [&](const std::string& key) { return has_sibling_channel(record, {key}); }))
-      record.keys = {fmt::format("a product merged with {}", *keys.begin())};
+/// Adds the keys of `record` to those of the version with `index`, which replaces it.
+void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const TreeIndex& index) {
+  for (const std::string& key : record.keys) {
+    if (!is_confirmation_key(key)) keys.insert(key);
+    if (has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
   }
+}
+
+/// Returns the last name, or else the last key that is no confirmation.
+std::string describe_product(const ProductKeys& keys) {
+  auto key = std::ranges::find_if(keys.rbegin(), keys.rend(), is_name_key);
+  if (key == keys.rend()) key = std::ranges::find_if_not(keys.rbegin(), keys.rend(), is_confirmation_key);
+  return key == keys.rend() ? "" : *key;
 }
 
 }  // namespace
@@ -120,6 +125,12 @@ Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& o
       .value_or(Bytes());
 }
 
+bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record) {
+  return has_common_key(keys, record.keys) && std::ranges::all_of(record.keys, [&](const std::string& key) {
+           return is_confirmation_key(key) || keys.contains(key);
+         });
+}
+
 Result<InstalledProducts> read_installed_products(FileSystem& file_system,
                                                   const std::filesystem::path& output_path,
                                                   const ProductRequest& request, const TreeIndex& index) {
@@ -127,26 +138,23 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   RANKCAST_RETURN_IF_ERROR(records);
   InstalledProducts products;
   for (const std::string& name : {request.version_name, request.requested_name}) {
-    if (!name.empty()) products.keys.insert(name);
+    if (!name.empty()) products.keys.insert({name, make_confirmation_key(name, index.files)});
   }
   if (const std::optional<size_t> own_index = find_replaced_product(*records, request, index)) {
     products.own_product = std::move((*records)[*own_index]);
-    products.keys.merge(products.own_product->keys);
+    inherit_product_keys(products.keys, *products.own_product, index);
     records->erase(records->begin() + static_cast<ptrdiff_t>(*own_index));
-    const auto merged = std::ranges::stable_partition(*records, [&](const ProductRecord& record) {
-      return !has_common_key(products.keys, record.keys) || has_sibling_channel(record, request);
-    });
+    const auto merged = std::ranges::stable_partition(
+        *records, [&](const ProductRecord& record) { return !is_requested_product(record, request, index); });
     std::ranges::move(merged, std::back_inserter(products.merged_products));
     records->erase(merged.begin(), merged.end());
     for (const ProductRecord& record : products.merged_products)
-      products.keys.insert(record.keys.begin(), record.keys.end());
-  } else if (const auto similar = std::ranges::find_if(*records,
-                                                       [&](const ProductRecord& record) {
-                                                         return is_similar_product(
-                                                             record, request.version_name, index);
-                                                       });
+      inherit_product_keys(products.keys, record, index);
+  } else if (const auto similar = std::ranges::find_if(
+                 *records,
+                 [&](const ProductRecord& record) { return is_similar_product(record, request, index); });
              similar != records->end()) {
-    products.similar_product = similar->keys.empty() ? "" : *similar->keys.rbegin();
+    products.similar_product = describe_product(similar->keys);
   }
   products.other_products = std::move(*records);
   return products;
@@ -194,12 +202,16 @@ LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& 
       .value_or(LocalRoot{output_path});
 }
 
-Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const TreeIndex& index) {
+Result<> write_product_record(const StateDirectory& state, const std::string& version_name,
+                              const ProductKeys& keys, const TreeIndex& index) {
   FileSystem& file_system = state.get_file_system();
   auto records = read_product_records(file_system, state.get_output_path());
   RANKCAST_RETURN_IF_ERROR(records);
-  detach_merged_records(*records, keys);
-  const auto is_replaced = [&](const ProductRecord& record) { return has_common_key(keys, record.keys); };
+  const auto is_replaced = [&](const ProductRecord& record) { return inherits_product_keys(keys, record); };
+  for (ProductRecord& record : *records) {
+    if (has_common_key(keys, record.keys) && !is_replaced(record))
+      remove_product_names(record, keys, version_name);
+  }
   const auto previous_record = std::ranges::find_if(*records, is_replaced);
   const ProductKeys archived_keys =
       previous_record == records->begin() ? ProductKeys() : records->front().keys;
@@ -209,7 +221,8 @@ Result<> write_product_record(const StateDirectory& state, const ProductKeys& ke
   std::erase_if(*records, is_replaced);
   if (!own_record.keys.empty()) remove_archived_index(state, *own_record.keys.begin());
   own_record.keys = keys;
-  std::erase_if(own_record.keys, [](const std::string& key) { return !key.starts_with('/'); });
+  std::erase_if(own_record.keys,
+                [](const std::string& key) { return !is_name_key(key) && !is_confirmation_key(key); });
   update_retired_paths(own_record, index);
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
@@ -255,7 +268,7 @@ Result<> check_mixed_product(const StateDirectory& state, const InstalledProduct
     const std::vector<TreeEntry>& entries = record.files.get_entries();
     if (!has_common_key(keys, record.keys) || std::ranges::all_of(entries, is_fetched)) continue;
     return make_error(ErrorCode::kConflict, "{} has parts of two versions of another product; fetch {} first",
-                      state.get_output_path().string(), *keys.rbegin());
+                      state.get_output_path().string(), describe_product(keys));
   }
   return {};
 }

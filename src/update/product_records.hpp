@@ -29,6 +29,9 @@ ProductRecord make_product_record(ProductKeys keys, const TreeIndex& index);
 /// Returns the encoded index of the product that state format 1 has recorded without a name, or no bytes.
 Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& output_path);
 
+/// Returns whether `keys`, from InstalledProducts, are those of a version that replaces `record`.
+bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record);
+
 /// `index` is that of the requested version. It needs no lock.
 Result<InstalledProducts> read_installed_products(FileSystem& file_system,
                                                   const std::filesystem::path& output_path,
@@ -43,9 +46,10 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
 LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
                           const TreeIndex& index);
 
-/// Durably replaces the records that have one of `keys`, and caches `index`. A repeated call has no further
-/// effect.
-Result<> write_product_record(const StateDirectory& state, const ProductKeys& keys, const TreeIndex& index);
+/// Durably replaces the records whose keys are among `keys`, and caches `index`. A repeated call has no
+/// further effect.
+Result<> write_product_record(const StateDirectory& state, const std::string& version_name,
+                              const ProductKeys& keys, const TreeIndex& index);
 
 /// Durably notes the product whose interrupted commit neither completes nor rolls back.
 Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys);

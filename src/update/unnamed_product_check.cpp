@@ -4,6 +4,7 @@
 
 #include "client/channel_state.hpp"
 #include "update/product_records.hpp"
+#include "update/version_names.hpp"
 
 namespace rankcast {
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
+#include "update/product_records.hpp"
+#include "update/version_names.hpp"
 
 namespace rankcast {
 namespace {
@@ -65,7 +67,13 @@ TEST_F(ProductIdentityTest, NumberedExpansionsKeepTheirFiles) {
       {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(3)}}},
       {{{"common.pak", make_pak(3)}}, {{"common.pak", make_pak(4)}}},
       {{{"a.pak", make_pak(3)}, {"b.pak", make_pak(4)}}, {{"a.pak", make_pak(5)}, {"b.pak", make_pak(6)}}},
-      {{{"game", make_program(std::string(500, '1'))}}, {{"game", make_program(std::string(500, '2'))}}}};
+      {{{"game", make_program(std::string(500, '1'))}}, {{"game", make_program(std::string(500, '2'))}}},
+      {{{"install", make_program(std::string(500, '1'))}, {"license", make_text("a")}},
+       {{"install", make_program(std::string(500, '2'))}, {"license", make_text("a")}}},
+      {{{"runtime", make_program(std::string(50'000, '1'))}, {"dlc.json", make_text("1001")}},
+       {{"runtime", make_program(std::string(50'000, '1'))}, {"dlc.json", make_text("1002")}}},
+      {{{"tool", make_program(std::string(500, '1'))}, {"LICENSE", make_text("a")}},
+       {{"tool", make_program(std::string(500, '1'))}, {"license/moon", make_text("a")}}}};
   for (const std::string prefix : {"/game/dlc/", "/game/dlc-", "/game/dlc/v"}) {
     for (auto [left, right] : shared_files) {
       left["dlc/1001.pak"] = make_pak(1);
@@ -147,10 +155,8 @@ TEST_F(ProductIdentityTest, FileThatMovesToAnExpansionKeepsTheGame) {
 
 TEST_F(ProductIdentityTest, NumberedVersionsWithoutABaseReplaceEachOther) {
   const std::vector<std::pair<Snapshot, Snapshot>> versions{
-      {{{"game", make_program(std::string(500, '1'))}, {"options", make_text("a")}, {"old.pak", make_pak(1)}},
-       {{"game", make_program(std::string(500, '2'))},
-        {"options", make_text("a")},
-        {"new.pak", make_pak(2)}}},
+      {{{"game", make_program("1")}, {"a.pak", make_pak(3)}, {"old.pak", make_pak(1)}},
+       {{"game", make_program("2")}, {"a.pak", make_pak(3)}, {"new.pak", make_pak(2)}}},
       {{{"a.pak", make_pak(1)},
         {"b", make_text("b")},
         {"c", make_text("c")},
@@ -167,6 +173,115 @@ TEST_F(ProductIdentityTest, NumberedVersionsWithoutABaseReplaceEachOther) {
       expect_same_product(publish_product(prefix + "1", first), first, publish_product(prefix + "2", second),
                           second);
   }
+}
+
+// Fetched by name and without a base, these have the shape of numbered expansions.
+TEST_F(ProductIdentityTest, ChannelOrBaseIdentifiesVersionsWithFewCommonPaths) {
+  const std::vector<std::pair<EntryData, EntryData>> common_files{
+      {make_program(std::string(500, '1')), make_program(std::string(500, '2'))}, {make_pak(3), make_pak(4)}};
+  for (const auto& [old_file, new_file] : common_files) {
+    const Snapshot first{{"common", old_file}, {"old.pak", make_pak(1)}};
+    const Snapshot second{{"common", new_file}, {"new.pak", make_pak(2)}};
+    channel_name.clear();
+    for (const std::string prefix : {"/game/", "/game/patch-1."}) {
+      const Version base = publish_product(prefix + "1", first);
+      expect_same_product(base, first, publish_product(prefix + "2", second, {base}), second);
+    }
+    channel_name = "/game/1/linux";
+    for (const auto& [first_name, second_name] :
+         {std::pair("/game/alpha", "/game/beta"), std::pair("/game/14/linux", "/game/15/linux"),
+          std::pair("/builds/440/1.0", "/archive/441/1.0")})
+      expect_same_product(publish_product(first_name, first), first, publish_product(second_name, second),
+                          second);
+  }
+}
+
+TEST_F(ProductIdentityTest, ExpansionThatAddsNoPathKeepsTheGame) {
+  Snapshot textures;
+  for (uint64_t index = 0; index < 4; ++index) textures[fmt::format("{}.dds", index)] = make_pak(index);
+  Snapshot game = textures;
+  game["game"] = make_program(std::string(5000, '1'));
+  for (const char* name : {"/apps/441", "/apps/440-hd", "/textures/1"}) {
+    expect_separate_products("/apps/440", game, name, textures);
+    expect_separate_products("/apps/440", game, name, {{"game", make_program(std::string(5000, '2'))}});
+  }
+  remove_output();
+  ASSERT_TRUE(install_version(publish_product("/apps/440", game)));
+  game["0.dds"] = make_pak(9);
+  expect_installation(publish_product("/apps/100", {{"0.dds", make_pak(9)}}), make_directory_snapshot(game));
+}
+
+TEST_F(ProductIdentityTest, ExpansionKeepsItsBaseInAnOutputWithoutRecords) {
+  const Snapshot game{{"game", make_program("1")}, {"license", make_text("a")}, {"world.pak", make_pak(1)}};
+  const Snapshot expansion{{"license", make_text("a")}, {"moon.pak", make_pak(2)}};
+  Snapshot both = game;
+  both.insert(expansion.begin(), expansion.end());
+  write_snapshot(disk, make_directory_snapshot(game));
+  expect_installation(publish_product("/moon/1", expansion, {publish_product("/game/1", game)}),
+                      make_directory_snapshot(both));
+}
+
+TEST_F(ProductIdentityTest, ProductDisplacesTheDirectoryThatHasReplacedItsFile) {
+  const Snapshot game{{"config", make_text("a")}, {"world.pak", make_pak(1)}};
+  const Version game_version = publish_product("/game/1", game);
+  const Version expansion = publish_product("/moon/1", {{"config/moon/main", make_text("b")}});
+  ASSERT_TRUE(install_version(game_version) && install_version(expansion));
+  expect_installation(game_version, make_directory_snapshot(game));
+  EXPECT_TRUE(disk.get_status("/games/output.rankcast/displaced/config/moon/main.1").value());
+
+  remove_output();
+  ASSERT_TRUE(install_version(expansion));
+  EXPECT_THAT(install_version(game_version).error().message, testing::HasSubstr("another product"));
+}
+
+/// The records that release 968c958 has written have no confirmations.
+class UnconfirmedRecordTest : public testing::Test {
+ protected:
+  UnconfirmedRecordTest() {
+    installed.files.add_entry({"old.pak", EntryType::kFile, 0, 1});
+    version.files.add_entry({"new.pak", EntryType::kFile, 0, 2});
+  }
+
+  bool is_replaced(const ProductKeys& keys, const ProductRequest& request) {
+    const ProductRecord record = make_product_record(keys, installed);
+    return find_replaced_product({&record, 1}, request, version).has_value();
+  }
+
+  TreeIndex installed;
+  TreeIndex version;
+};
+
+TEST_F(UnconfirmedRecordTest, ChannelReplacesOneProduct) {
+  EXPECT_TRUE(is_replaced({"/g/stable", "/g/beta", "/g/1.0", "/g/1.1"}, {"/g/1.2", "/g/stable"}));
+  EXPECT_TRUE(is_replaced({"/g/stable/win", "/g/a3f9/win", "/g/b71c/win"}, {"/g/c0de/win", "/g/stable/win"}));
+  EXPECT_TRUE(is_replaced({"/g/1/linux", "/g/14/linux", "/g/15/linux"}, {"/g/16/linux", "/g/1/linux"}));
+  EXPECT_TRUE(is_replaced({"/440/stable", "/440/beta", "/440/1.0"}, {"/440/1.1", "/440/stable"}));
+  EXPECT_TRUE(is_replaced({"/channels/440", "/builds/440/1.0"}, {"/builds/440/1.1", "/channels/440"}));
+}
+
+TEST_F(UnconfirmedRecordTest, MergedProductsAreNotReplaced) {
+  for (const bool has_base : {false, true}) {
+    if (has_base) version.retired_files.add_entry({"old.pak", EntryType::kFile, 1, 1});
+    const ProductKeys keys{"/channels/440", "/channels/441", "/builds/440/1.0", "/builds/441/1.0"};
+    for (const char* name : {"/builds/441/1.0", "/builds/441/1.1"}) {
+      EXPECT_FALSE(is_replaced(keys, {name, name}));
+      EXPECT_FALSE(is_replaced(keys, {name, "/channels/441"}));
+    }
+    EXPECT_FALSE(is_replaced({"/game/1", "/moon/1"}, {"/moon/2", "/moon/2"}));
+    EXPECT_FALSE(is_replaced({"/game/1", "/moon"}, {"/moon", "/moon"}));
+    EXPECT_FALSE(is_replaced({"/game/stable", "/game/a3f9", "/moon/stable", "/moon/b71c"},
+                             {"/moon/b71c", "/moon/stable"}));
+    EXPECT_EQ(is_replaced({"/dlc/1001", "/dlc/1002"}, {"/dlc/1002", "/dlc/1002"}), has_base);
+  }
+}
+
+TEST_F(UnconfirmedRecordTest, ConfirmationHoldsOnlyForItsFiles) {
+  const auto is_confirmed_for = [&](const FileTable& files) {
+    return is_replaced({"/game/1", "/moon/1", make_confirmation_key("/moon/1", files)},
+                       {"/moon/1", "/moon/1"});
+  };
+  EXPECT_TRUE(is_confirmed_for(installed.files));
+  EXPECT_FALSE(is_confirmed_for(version.files));
 }
 
 TEST_F(ProductIdentityTest, VersionWithABaseCanRenameEveryFile) {

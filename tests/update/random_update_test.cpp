@@ -104,11 +104,12 @@ class RandomUpdateTest : public TreeFixture {
         {{"expansion", {EntryType::kFile, fmt::format("{}product", kForeignPrefix)}}})));
     expansion->name = "/expansion";
 
-    // Without a base and a common program, only a channel shows that the two are one product.
+    // Without a common program, only a channel shows that the two are one product.
     const bool has_program = old_tree_.contains("game") &&
                              old_tree_.at("game").type == EntryType::kExecutable &&
                              !old_tree_.at("game").bytes.empty();
-    channel_name = game_channel_name_ = has_base && has_program ? "" : "/game/stable";
+    channel_name = game_channel_name_ =
+        has_program && (has_base || is_replaced_by_name()) ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});
     has_expansion_ = false;
@@ -190,6 +191,23 @@ class RandomUpdateTest : public TreeFixture {
     Result<> result = fetch.run_fetch();
     (*output)->remove_unused_staging();
     return result;
+  }
+
+  /// For versions without a base, which can look like two expansions. If the new one does not replace the old
+  /// one, it must keep all its other paths.
+  bool is_replaced_by_name() {
+    channel_name.clear();
+    disk = {};
+    write_snapshot(disk, {});
+    expect_installation(old_version_, old_tree_);
+    const bool is_installed = install_version(new_version_).has_value();
+    const Snapshot output = read_snapshot(disk);
+    if (output == new_tree_) return true;
+    Snapshot both_trees = is_installed ? new_tree_ : Snapshot();
+    both_trees.insert(old_tree_.begin(), old_tree_.end());
+    EXPECT_EQ(output, both_trees);
+    ++outcome_counts["not replaced by name"];
+    return false;
   }
 
   Result<> commit_staged_version() {

@@ -1,0 +1,116 @@
+#include "update/version_names.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "tree/file_table.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+constexpr uint64_t kMaxPrecedingDistance = 4;
+constexpr size_t kMaxPrecedingNameCount = 20;
+
+/// Returns the offset of the version number in `component`, which it extends to the end of.
+std::optional<size_t> find_version_number(std::string_view component) {
+  const size_t offset = component.find_first_of(kDigits);
+  if (offset == std::string_view::npos) return std::nullopt;
+  const std::string_view prefix = component.substr(0, offset);
+  const std::string_view number = component.substr(offset);
+  if (number.find_first_not_of("0123456789.-_") != std::string_view::npos) return std::nullopt;
+  if (prefix.empty() || prefix == "v" || prefix == "V") return 0;
+  return number.find('.') == std::string_view::npos ? std::nullopt : std::optional(offset);
+}
+
+/// Replaces the rest of the last component that has a number, from that number on.
+std::string make_loose_name_pattern(std::string_view name) {
+  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
+    const size_t offset = prefix.find_first_of(kDigits, prefix.rfind('/') + 1);
+    if (offset == std::string_view::npos) continue;
+    // A number that starts a word, as in "4k-textures", is no version number.
+    const size_t end = prefix.find_first_not_of(kDigits, offset);
+    if (end != std::string_view::npos && std::string_view(".-_+").find(prefix[end]) == std::string_view::npos)
+      continue;
+    return fmt::format("{}*{}", name.substr(0, offset), name.substr(prefix.size()));
+  }
+  return std::string(name);
+}
+
+std::vector<uint64_t> list_name_numbers(std::string_view name) {
+  std::vector<uint64_t> numbers;
+  for (size_t offset = name.find_first_of(kDigits); offset != std::string_view::npos;
+       offset = name.find_first_of(kDigits, name.find_first_not_of(kDigits, offset)))
+    std::from_chars(&name[offset], name.data() + name.size(), numbers.emplace_back(UINT64_MAX));
+  return numbers;
+}
+
+}  // namespace
+
+std::string make_name_pattern(std::string_view name) {
+  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
+    const size_t offset = prefix.rfind('/') + 1;
+    if (const std::optional<size_t> number_offset = find_version_number(prefix.substr(offset)))
+      return fmt::format("{}*{}", name.substr(0, offset + *number_offset), name.substr(prefix.size()));
+  }
+  return std::string(name);
+}
+
+std::vector<std::string> list_preceding_names(const std::string& name) {
+  const std::string pattern = make_name_pattern(name);
+  if (pattern == name) return {};
+  const size_t begin = std::ranges::mismatch(name, pattern).in1 - name.begin();
+  const size_t end = std::min(name.find('/', begin), name.size());
+  std::vector<std::string> names;
+  for (size_t field_end = end; field_end > begin && names.size() < kMaxPrecedingNameCount;) {
+    const size_t last = name.find_last_of(kDigits, field_end - 1);
+    if (last == std::string::npos || last < begin) break;
+    const size_t first = name.find_last_not_of(kDigits, last) + 1;
+    uint64_t number = 0;
+    std::from_chars(&name[first], &name[last] + 1, number);
+    const size_t width = name[first] == '0' ? last + 1 - first : 0;
+    const auto add_name = [&](uint64_t distance, std::string_view suffix) {
+      names.push_back(fmt::format("{}{:0{}}{}", name.substr(0, first), number - distance,
+                                  std::max<size_t>(width, 1), suffix));
+    };
+    const std::string suffix = name.substr(last + 1);
+    for (uint64_t distance = 1; distance <= std::min(number, kMaxPrecedingDistance); ++distance)
+      add_name(distance, suffix);
+    // 2.0 can follow 1.1 to 1.9.
+    for (char digit = '9'; number > 0 && suffix.starts_with(".0") && digit > '0'; --digit)
+      add_name(1, fmt::format(".{}{}", digit, suffix.substr(2)));
+    field_end = first;
+  }
+  return names;
+}
+
+bool have_common_pattern(std::string_view left, std::string_view right) {
+  return !left.empty() && make_name_pattern(left) == make_name_pattern(right);
+}
+
+bool are_numbered_alike(std::string_view left, std::string_view right) {
+  return have_common_pattern(left, right) ||
+         (!left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right));
+}
+
+bool has_lower_number(std::string_view left, std::string_view right) {
+  return std::pair(list_name_numbers(left), left.size()) < std::pair(list_name_numbers(right), right.size());
+}
+
+std::string_view get_common_directory(std::string_view left, std::string_view right) {
+  const std::string_view prefix = left.substr(0, std::ranges::mismatch(left, right).in1 - left.begin());
+  return prefix.substr(0, prefix.rfind('/') + 1);
+}
+
+bool have_separate_series(std::vector<std::string_view> names) {
+  const auto lacks_number = [](std::string_view name) { return make_name_pattern(name) == name; };
+  std::erase_if(names, lacks_number);
+  if (names.empty()) return false;
+  const auto [first, last] = std::ranges::minmax(names);
+  const size_t offset = get_common_directory(first, last).size();
+  std::erase_if(names, [&](std::string_view name) { return lacks_number(name.substr(offset)); });
+  return !std::ranges::all_of(names,
+                              [&](std::string_view name) { return are_numbered_alike(names[0], name); });
+}
+
+}  // namespace rankcast
