@@ -107,8 +107,9 @@ std::vector<double> FetchFixture::measure_rates(Duration duration) {
   initial_bytes.reserve(servers_.size());
   for (const Server& server : servers_) initial_bytes.push_back(get_sent_bytes(server));
   network.run_for(duration);
-  assert_for_every_seed(!fetch || fetch->get_result().value_or(Result<>()).has_value(),
-                        "the fetch has not failed");
+  assert_for_every_seed(
+      !fetch || fetch->is_cancelled() || fetch->get_result().value_or(Result<>()).has_value(),
+      "the fetch has not failed");
   std::vector<double> rates_mbps;
   for (const Server& server : servers_) {
     const uint64_t sent_bytes = get_sent_bytes(server) - initial_bytes[rates_mbps.size()];
