@@ -214,15 +214,22 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
     // Only a trusted record may cost the verified data, not a router's denial.
     const bool is_withdrawn =
         manifest.error().code == ErrorCode::kNotFound && !resolver_->get_resolution().manifest;
-    if (manifest_ && is_withdrawn) output_->discard_content(now);
-    if (const auto reference = resolver_->find_withdrawn_reference()) output_->handle_withdrawal(*reference);
+    const std::optional<ContentReference> reference = resolver_->find_withdrawn_reference();
+    if (manifest_ && is_withdrawn) {
+      output_->discard_content(now);
+      // The removal of a channel withdraws no version.
+      if (!reference || reference->name == manifest_->name)
+        output_->handle_withdrawal({"", manifest_->content_id});
+    }
+    if (reference) output_->handle_withdrawal(*reference);
     result_ = tl::unexpected(std::move(manifest.error()));
     return;
   }
   const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
   if (previous_manifest && previous_manifest->content_id == manifest_->content_id) {
     if (phase_ == Phase::kWaiting) result_ = Result<>();
-    return;
+    // The output records the name, so it starts again for another one, and resumes.
+    if (result_ || previous_manifest->name == manifest_->name) return;
   }
   cancel_requests();
   requested_contents_ = {manifest_->content_id};

@@ -45,7 +45,7 @@ class FetchOutputListener {
                                      GenerationIndex end) = 0;
 
   /// Requests a generation of a content that may have been unpublished. If no router has it, the output
-  /// receives a null generation.
+  /// receives a null generation. That cancels the other requests for the content, so all must be optional.
   virtual void request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                            GenerationIndex index) {
     request_content_range(content, index, index + 1);
@@ -96,10 +96,11 @@ class FetchOutput {
   /// Makes the verified content visible. Only the output can end the fetch afterwards.
   virtual void commit_content(TimePoint now) = 0;
 
-  /// The content is withdrawn, so no later fetch can use what the output has stored.
+  /// The content or its channel is withdrawn, so the output may remove what it has staged.
   virtual void discard_content(TimePoint /*now*/) {}
 
-  /// The fetch has ended because `reference` is withdrawn, possibly before any content has begun.
+  /// The fetch has ended because `reference` is withdrawn, possibly before any content has begun. An empty
+  /// name matches any.
   virtual void handle_withdrawal(const ContentReference& /*reference*/) {}
 
   /// While it returns true, no further generation starts.

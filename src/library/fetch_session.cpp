@@ -8,7 +8,6 @@
 #include "update/estimating_output.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
-#include "update/staging_removal.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -138,10 +137,9 @@ FetchSession::~FetchSession() try {
   executor_.stop_threads();
   if (output_) output_->remove_unused_staging();
   output_.reset();  // It has the locks.
-  if (is_staged_version_obsolete_) {
-    std::ignore =
-        remove_partial_fetch(file_system_, changed_output_path_, static_cast<uint64_t>(generate_node_id()),
-                             RemovalScope::kStagedVersion);
+  if (obsolete_scope_) {
+    std::ignore = remove_partial_fetch(file_system_, changed_output_path_,
+                                       static_cast<uint64_t>(generate_node_id()), *obsolete_scope_);
   }
 } catch (const std::exception&) {
   return;  // Without memory, the files stay, as they do after a kill.
@@ -155,10 +153,14 @@ void FetchSession::check_staged_version(const FetchNode& node) {
   const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
   const bool is_withdrawn = staged && withdrawn && withdrawn->name == staged->name &&
                             (!withdrawn->content_id || withdrawn == staged);
-  const bool is_republished = staged && is_successful && node.get_manifest()->name == staged->name &&
-                              get_reference(*node.get_manifest()) != staged;
-  is_staged_version_obsolete_ =
-      is_withdrawn || is_republished || (staged && is_successful && mode_ == Mode::kInstall);
+  const std::shared_ptr<const Manifest> manifest = node.get_resolution().manifest;
+  const bool is_republished =
+      staged && manifest && manifest->name == staged->name && get_reference(*manifest) != staged;
+  if (is_withdrawn || (is_successful && (is_republished || (staged && mode_ == Mode::kInstall)))) {
+    obsolete_scope_ = RemovalScope::kStagedVersion;
+  } else if (is_republished) {
+    obsolete_scope_ = RemovalScope::kStagingRecords;  // The next fetch resumes the download of the new build.
+  }
 }
 
 Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,

@@ -6,6 +6,7 @@
 #include "runtime/thread_pool_executor.hpp"
 #include "update/memory_output.hpp"
 #include "update/staged_source.hpp"
+#include "update/staging_removal.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast::client {
@@ -45,7 +46,7 @@ class FetchSession {
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
 
-  bool is_staged_version_obsolete_ = false;
+  std::optional<RemovalScope> obsolete_scope_;  ///< What the destructor removes.
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;
   std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.

@@ -30,6 +30,7 @@ Result<> DeltaSpool::write_piece(const PieceId& piece, const ScheduledSegment& s
     ByteWriter(frames).write_bytes(frame);
   }
   const std::scoped_lock lock(mutex_);
+  if (has_yielded_space_) return {};
   if (!file_) RANKCAST_RETURN_IF_ERROR(create_file());
   RANKCAST_RETURN_IF_ERROR(file_->write_at(size_bytes_, frames));
   for (ByteRange& range : ranges) range.offset += size_bytes_;
@@ -38,10 +39,18 @@ Result<> DeltaSpool::write_piece(const PieceId& piece, const ScheduledSegment& s
   return {};
 }
 
+Result<> DeltaSpool::yield_space(Result<> result) {
+  if (result || result.error().file_cause != FileErrorCause::kNoSpace) return result;
+  const std::scoped_lock lock(mutex_);
+  if (!file_) return result;
+  has_yielded_space_ = true;
+  return file_->set_size(0);
+}
+
 std::optional<DeltaSpool::SpooledPiece> DeltaSpool::find_piece(const ShortHash& hash) {
   const std::scoped_lock lock(mutex_);
   const auto piece = pieces_.find(hash);
-  if (piece == pieces_.end()) return std::nullopt;
+  if (has_yielded_space_ || piece == pieces_.end()) return std::nullopt;
   return SpooledPiece{piece->second.first, piece->second.second};
 }
 

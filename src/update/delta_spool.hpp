@@ -30,6 +30,10 @@ class DeltaSpool {
   std::optional<SpooledPiece> find_piece(const ShortHash& hash);
   [[nodiscard]] Result<Bytes> read_block(ByteRange frame_range) const;
 
+  /// Takes the result of staging pieces. If the disk is full and the spool has a file, it frees that for
+  /// good, and returns success. The packs then supply the missing pieces.
+  Result<> yield_space(Result<> result);
+
  private:
   Result<> create_file();
 
@@ -38,6 +42,7 @@ class DeltaSpool {
   std::mutex mutex_;
   std::shared_ptr<File> file_;
   uint64_t size_bytes_ = 0;
+  bool has_yielded_space_ = false;
   std::map<ShortHash, std::pair<const ScheduledSegment*, std::vector<ByteRange>>> pieces_;
 };
 

@@ -41,7 +41,8 @@ Result<> PieceReuse::copy_pieces(std::span<const LocalRange> pieces) const {
     if (!context_.staged->is_missing(index)) continue;  // An equal piece has supplied it.
     bytes.resize(range.size_bytes);
     if (reader.read_piece(*context_.local->find_hash(context_.files->get_piece_hashes()[index]), 0, bytes))
-      RANKCAST_RETURN_IF_ERROR(context_.staged->store_pieces(std::array{ByteSpan(bytes)}, DataOrigin::kDisk));
+      RANKCAST_RETURN_IF_ERROR(context_.spool->yield_space(
+          context_.staged->store_pieces(std::array{ByteSpan(bytes)}, DataOrigin::kDisk)));
   }
   return {};
 }
@@ -58,7 +59,7 @@ void PieceReuse::apply_round(size_t round_index, const DiskTasks::Completion& co
   fetcher_->fetch_frames(
       std::move(requests),
       [this, &segments](size_t index, ByteSpan delta) {
-        return apply_segment(context_, segments[index], delta);
+        return spool_.yield_space(apply_segment(context_, segments[index], delta));
       },
       [=, this](TimePoint /*now*/) { apply_round(round_index + 1, completion); });
 }

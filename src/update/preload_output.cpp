@@ -9,6 +9,8 @@
 namespace rankcast {
 namespace {
 
+bool is_required(const FrameRequest& request) { return !request.pack->is_optional; }
+
 /// It saves every generation that it receives, which includes the tables that the planner reads.
 class PreloadOutput final : public FileOutput {
  public:
@@ -147,8 +149,7 @@ class PreloadOutput final : public FileOutput {
     raw_packs_.clear();
     std::set<GenerationKey> keys;
     // A content can have both required frames and optional deltas, and a generation can have parts of both.
-    std::ranges::stable_partition(ranges,
-                                  [](const FrameRequest& request) { return !request.pack->is_optional; });
+    std::ranges::stable_partition(ranges, is_required);
     for (const auto& [pack, range] : ranges) {
       const Manifest& content = *pack->content;
       const Pack& raw_pack = raw_packs_
@@ -217,10 +218,15 @@ class PreloadOutput final : public FileOutput {
       return Result<>();
     };
     // The next plan avoids the deltas that have turned out to be unpublished.
-    fetcher_->fetch_frames(generations_, count_generation, [this](TimePoint now) {
+    const auto finish_download = [this](TimePoint now) {
       found_bytes_ + written_bytes_ == *progress_.size_bytes ? listener_->handle_output_verified(now)
                                                              : plan_download();
-    });
+    };
+    const auto first_optional = std::ranges::partition_point(generations_, is_required);
+    fetcher_->fetch_frames(
+        {generations_.begin(), first_optional}, count_generation, [=, this](TimePoint /*now*/) {
+          fetcher_->fetch_frames({first_optional, generations_.end()}, count_generation, finish_download);
+        });
   }
 
   FileSystem* file_system_;

@@ -44,7 +44,6 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void discard_content(TimePoint now) override {
     cancel_reads();
-    obsolete_versions_.push_back({"", manifest_->content_id});
     output_->discard_content(now);
   }
 

@@ -31,6 +31,13 @@ Digest compute_slot_checksum(const GenerationKey& key, ByteSpan bytes) {
   return hash.finish_digest();
 }
 
+/// The formats of Windows may lack sparse files. `directory` need not exist yet.
+bool has_sparse_files(FileSystem& file_system, std::filesystem::path directory) {
+  while (directory.has_relative_path() && !file_system.get_status(directory).value_or(FileStatus()))
+    directory = directory.parent_path();
+  return !file_system.get_volume_traits(directory).may_lack_modes;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> PreloadStore::list_files() const {
@@ -150,8 +157,7 @@ bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
 }
 
 uint64_t PreloadStore::count_stored_bytes() const {
-  // The files are sparse, except on the formats of Windows.
-  const bool is_sparse = !file_system_->get_volume_traits(directory_).may_lack_modes;
+  const bool is_sparse = has_sparse_files(*file_system_, directory_);
   uint64_t stored_bytes = 0;
   const std::scoped_lock lock(mutex_);
   for (const auto& [content_id, file] : files_) {
@@ -162,6 +168,21 @@ uint64_t PreloadStore::count_stored_bytes() const {
     }
   }
   return stored_bytes;
+}
+
+uint64_t PreloadStore::count_hole_bytes(const std::set<GenerationKey>& keys) const {
+  if (has_sparse_files(*file_system_, directory_)) return 0;
+  std::map<ContentId, uint64_t> file_sizes;
+  uint64_t hole_bytes = 0;
+  for (const GenerationKey& key : keys) {
+    const auto [entry, is_new] = file_sizes.try_emplace(key.content_id);
+    uint64_t& size_bytes = entry->second;
+    if (const std::shared_ptr<File> file = is_new ? find_file(key.content_id) : nullptr)
+      size_bytes = file->get_status().value_or(FileStatus()).size_bytes;
+    hole_bytes += get_slot_offset(key.index) - std::min(size_bytes, get_slot_offset(key.index));
+    size_bytes = std::max(size_bytes, get_slot_offset(key.index + 1));
+  }
+  return hole_bytes;
 }
 
 bool PreloadStore::has_generation(const GenerationKey& key) const {

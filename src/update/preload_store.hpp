@@ -47,6 +47,9 @@ class PreloadStore {
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
   [[nodiscard]] uint64_t count_stored_bytes() const;
 
+  /// Returns the size of the holes that saving the missing `keys` creates, if the volume may allocate holes.
+  [[nodiscard]] uint64_t count_hole_bytes(const std::set<GenerationKey>& keys) const;
+
   [[nodiscard]] bool has_content(const ContentId& content_id) const {
     return find_file(content_id) != nullptr;
   }

@@ -9,6 +9,10 @@ namespace {
 
 constexpr std::string_view kStagedFileRecordName = "staged-file";
 
+tl::unexpected<Error> make_unstaged_error(const std::filesystem::path& output_path) {
+  return make_error(ErrorCode::kNotFound, "no version is staged for {}", output_path.string());
+}
+
 Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64_t fetch_id) {
   ByteReader reader(record);
   const uint64_t size_bytes = reader.read_varint(kMaxContentBytes);
@@ -24,6 +28,9 @@ Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64
   Result<std::optional<uint64_t>> staged_bytes = std::nullopt;
   while (staged_bytes && !*staged_bytes) staged_bytes = staging->prepare_data_file(0);
   RANKCAST_RETURN_IF_ERROR(staged_bytes);
+  // The commit would truncate the download of a larger version, which has replaced the staged one.
+  if (*staged_bytes > size_bytes && has_file_hash(staging->get_data_file(), size_bytes, file_hash) == false)
+    return make_unstaged_error(state.get_output_path());
   if (*staged_bytes >= size_bytes) return staging->commit_output(size_bytes, file_hash);
   std::ignore = staging->remove_if_empty();
   return make_error(ErrorCode::kIo, "the staged copy of {} is missing or truncated",
@@ -45,8 +52,7 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   const std::filesystem::path record_path = state.get_path() / kStagedFileRecordName;
   const Result<Bytes> record = read_state_file(file_system, record_path);
   RANKCAST_RETURN_IF_ERROR(record);
-  if (record->empty())
-    return make_error(ErrorCode::kNotFound, "no version is staged for {}", state.get_output_path().string());
+  if (record->empty()) return make_unstaged_error(state.get_output_path());
   RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
   return commit_staged_file(state, *record, fetch_id);
 }
@@ -83,7 +89,7 @@ Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
                                                       uint64_t fetch_id) {
   const auto status = file_system.get_status(StateDirectory::find_path(file_system, output_path));
   RANKCAST_RETURN_IF_ERROR(status);
-  if (!*status) return make_error(ErrorCode::kNotFound, "no version is staged for {}", output_path.string());
+  if (!*status) return make_unstaged_error(output_path);
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);

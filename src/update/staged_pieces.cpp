@@ -86,6 +86,7 @@ Result<> StagedPieces::store_piece(ByteSpan bytes, const ShortHash& hash, DataOr
     if (!states_[index].missing_bytes.compare_exchange_strong(size_bytes, 0)) continue;
     states_[index].checksum = compute_crc32c(bytes, 0);
     const auto file = write_part(index, files_->get_piece_range(index).offset, bytes);
+    if (!file) states_[index].missing_bytes = size_bytes;
     RANKCAST_RETURN_IF_ERROR(file);
     finish_piece(**file, index);
     count_bytes(index, size_bytes, origin);

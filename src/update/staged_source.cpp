@@ -81,7 +81,12 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
 
 Result<> check_staged_source(const StateDirectory& state) {
   const std::vector<std::string> fields = read_source_fields(state.get_file_system(), state.get_path());
-  if (fields.empty()) return {};
+  if (fields.empty()) {
+    const std::filesystem::path path = state.get_path() / kStagedSourceName;
+    // Release 968c958 has written the file only after it had staged the version.
+    if (!state.get_file_system().get_link_status(path).value_or(FileStatus())) return {};
+    return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
+  }
   const auto records = load_all_channel_records(
       state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
       fields[kRequestedNameField]);

@@ -30,12 +30,12 @@ Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) 
   FileSystem& file_system = state.get_file_system();
   StagingLocations locations(state);
   // The recovery can need its space.
-  if (scope != RemovalScope::kStagedVersion)
+  if (scope == RemovalScope::kStagedVersionAndPreload)
     RANKCAST_RETURN_IF_ERROR(remove_preload(file_system, state.get_path()));
   RANKCAST_RETURN_IF_ERROR(recover_directory(state, locations));
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
   RANKCAST_RETURN_IF_ERROR(remove_staging_records(state));
-  return locations.remove_all_entries();
+  return scope == RemovalScope::kStagingRecords ? Result<>() : locations.remove_all_entries();
 }
 
 Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::path& output_path,
@@ -47,7 +47,7 @@ Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::p
   Result<StateDirectory> state = StateDirectory::open_path(file_system, output_path, state_path);
   // No command holds a lock whose file does not exist.
   if (!state && state.error().file_cause == FileErrorCause::kNoSpace &&
-      scope != RemovalScope::kStagedVersion) {
+      scope == RemovalScope::kStagedVersionAndPreload) {
     RANKCAST_RETURN_IF_ERROR(remove_preload(file_system, state_path));
     state = StateDirectory::open_path(file_system, output_path, state_path);
   }
@@ -73,11 +73,14 @@ Result<std::shared_ptr<StateLock>> lock_existing_preload(FileSystem& file_system
 
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
                               uint64_t fetch_id, RemovalScope scope) {
-  const auto preload_lock =
-      scope == RemovalScope::kStagedVersion ? nullptr : lock_existing_preload(file_system, output_path);
+  const auto preload_lock = scope != RemovalScope::kStagedVersionAndPreload
+                                ? nullptr
+                                : lock_existing_preload(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(preload_lock);
   const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
-  Result<> result = remove_staged_file(file_system, output_path, fetch_id).and_then([&] {
+  Result<> result;
+  if (scope != RemovalScope::kStagingRecords) result = remove_staged_file(file_system, output_path, fetch_id);
+  result = result.and_then([&] {
     return clear_state_directory(file_system, output_path, state_path, scope, preload_lock->get());
   });
   if (*preload_lock) (*preload_lock)->remove_files();

@@ -5,7 +5,11 @@
 
 namespace rankcast {
 
-enum class RemovalScope : uint8_t { kStagedVersion, kStagedVersionAndPreload };
+enum class RemovalScope : uint8_t {
+  kStagingRecords,  ///< No version is staged afterwards, but a fetch can reuse the staged files.
+  kStagedVersion,
+  kStagedVersionAndPreload,
+};
 
 /// Removes the staged and preloaded data of the output. It blocks, and first does what recover_output() does,
 /// because an interrupted commit needs that data. See StagingArea::open() for `fetch_id`.

@@ -1,0 +1,15 @@
+# `commit` installed a withdrawn build after a cancelled fetch
+
+Case `unfinished_fetch_keeps_republished_staged_version`, found by an independent model tester (clients and libraries).
+
+**Symptom.** A build was staged, unpublished, and replaced under its name. A fetch that saw the replacement was cancelled, and `commit` installed the
+withdrawn build.
+
+**Cause.** A regression: a staged version now survives the download of another, and only a successful fetch compared the two.
+
+**Fix.** Every fetch that ends compares the newest record with the staged version, also under embargo. An unfinished one removes only the records of
+the staging, so that its own download resumes.
+
+**Cost.** A router that has only an older record of the name can cost a console its staging, but not the staged files.
+
+**Tests.** The case.
