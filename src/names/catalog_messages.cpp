@@ -1,11 +1,15 @@
 #include "names/catalog_messages.hpp"
 
 #include "base/message_fields.hpp"
+#include "names/directory_messages.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr uint8_t kRoutingVersion = 2;
+
+/// The type of a key that is a NameRange, and is followed by CatalogQuery::page_records.
+constexpr uint64_t kPageKeyType = std::variant_size_v<CatalogKey>;
 
 void write_entry(ByteWriter& writer, const CatalogEntry& entry) {
   writer.write_varint(entry.version);
@@ -50,7 +54,6 @@ CatalogDelta read_delta(ByteReader& reader) {
 }
 
 void write_catalog_key(ByteWriter& writer, const CatalogKey& key) {
-  writer.write_varint(key.index());
   if (const auto* name = std::get_if<std::string>(&key)) {
     writer.write_string(*name);
   } else if (const auto* range = std::get_if<NameRange>(&key)) {
@@ -67,8 +70,7 @@ std::string read_name_or_empty(ByteReader& reader) {
   return name;
 }
 
-CatalogKey read_catalog_key(ByteReader& reader) {
-  const uint64_t type = reader.read_varint(std::variant_size_v<CatalogKey> - 1);
+CatalogKey read_catalog_key(ByteReader& reader, uint64_t type) {
   if (type == 0) return read_name_or_empty(reader);
   if (type == 1) return ContentId{reader.read_array<kDigestBytes>()};
   NameRange range{reader.read_string(), read_name_or_empty(reader), read_name_or_empty(reader)};
@@ -80,7 +82,9 @@ void write_body(ByteWriter& writer, const CatalogQuery& query) {
   write_node_id(writer, query.origin_id);
   writer.write_varint(query.query_id);
   write_list(writer, query.return_path, write_enumerator<FaceId>);
+  writer.write_varint(query.page_records ? kPageKeyType : query.key.index());
   write_catalog_key(writer, query.key);
+  if (query.page_records) write_list(writer, *query.page_records, write_name_record);
   write_optional(writer, query.vote_request, write_vote_request);
   if (query.vote_request) writer.write_bytes(query.signature);
   writer.write_integer(query.nonce);
@@ -90,7 +94,13 @@ CatalogQuery read_query(ByteReader& reader) {
   CatalogQuery query{.origin_id = read_node_id(reader), .query_id = reader.read_varint()};
   query.return_path =
       read_list(reader, kMaxQueryHops, [](ByteReader& input) { return FaceId{input.read_varint()}; });
-  query.key = read_catalog_key(reader);
+  const uint64_t key_type = reader.read_varint(kPageKeyType);
+  query.key = read_catalog_key(reader, key_type);
+  if (key_type == kPageKeyType) {
+    const size_t remaining_size = reader.get_remaining_size();
+    query.page_records = read_list(reader, kMaxRowsPerReply, read_name_record);
+    if (remaining_size - reader.get_remaining_size() > kMaxQueryPageBytes) reader.set_invalid();
+  }
   query.vote_request = read_optional(reader, read_vote_request);
   if (query.vote_request) query.signature = reader.read_array<kSignatureBytes>();
   query.nonce = reader.read_integer<uint64_t>();

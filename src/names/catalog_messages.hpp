@@ -60,6 +60,9 @@ struct NameRange {
   auto operator<=>(const NameRange&) const = default;
 };
 
+/// Bounds CatalogQuery::page_records, so that the longest return path fits the message too.
+inline constexpr size_t kMaxQueryPageBytes = size_t{20} * 1024;
+
 /// The empty name has no entries, and asks only for the state of the log. A range asks for a listing digest.
 using CatalogKey = std::variant<std::string, ContentId, NameRange>;
 
@@ -72,6 +75,9 @@ struct CatalogQuery {
   std::optional<VoteRequest> vote_request;  ///< Concerns the name in `key`.
   Signature signature{};                    ///< Of a vote request and its name, by get_requester_key().
   uint64_t nonce = 0;  ///< Only the sender can compute it, so nobody can obtain the answer in advance.
+
+  /// With a NameRange: the rows of the router's page, for which it asks the origin to sign. See PageVerifier.
+  std::optional<std::vector<NameRecord>> page_records;
   bool operator==(const CatalogQuery&) const = default;
 };
 

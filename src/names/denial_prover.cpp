@@ -1,6 +1,7 @@
 #include "names/denial_prover.hpp"
 
 #include "names/answer_signatures.hpp"
+#include "names/catalog_listing.hpp"
 
 namespace rankcast {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 /// Each proof costs every origin an answer, so this bounds the load that a server's clients put on it.
 constexpr int kMaxProofsPerSecond = 50;
 constexpr Duration kProofTimeout = 3s;
+constexpr size_t kMaxContendedNonceCount = 256;
 
 }  // namespace
 
@@ -19,23 +21,38 @@ void DenialProver::prove_denial(TimePoint now, const DirectoryRequest& request, 
         encode_directory_reply({.request_id = request.request_id, .status = DirectoryStatus::kOverloaded}));
     return;
   }
-  const uint64_t query_id = request.denial_nonce | kProofQueryFlag;
   PendingDenial& denial = pending_denials_.emplace_back(
       PendingDenial{request, std::move(reply), std::move(send_reply), now + kProofTimeout});
   std::vector<CatalogAnswer> local_answers;
-  for (const CatalogKey& key : list_proof_keys(request, denial.reply)) {
+  for (CatalogQuery& query : list_queries(denial)) {
     for (const NodeId origin_id : routes_->list_remote_origins()) {
-      denial.unanswered_queries.emplace(origin_id, key);
-      queries_->send_query({.origin_id = origin_id, .query_id = query_id, .key = key});
+      denial.unanswered_queries.emplace(origin_id, query.key);
+      query.origin_id = origin_id;
+      queries_->send_query(query);
     }
-    if (std::optional<CatalogAnswer> answer =
-            queries_->make_local_answer({.query_id = query_id, .key = key})) {
-      denial.unanswered_queries.emplace(answer->query.origin_id, key);
+    if (std::optional<CatalogAnswer> answer = queries_->make_local_answer(query)) {
+      denial.unanswered_queries.emplace(answer->query.origin_id, query.key);
       local_answers.push_back(std::move(*answer));
     }
   }
   if (!local_answers.empty()) sign_answers(local_answers, origins_->get_run_signer());
   for (const CatalogAnswer& answer : local_answers) handle_answer(answer);
+}
+
+std::vector<CatalogQuery> DenialProver::list_queries(const PendingDenial& denial) const {
+  std::vector<CatalogQuery> queries;
+  for (const CatalogKey& key : list_proof_keys(denial.request, denial.reply))
+    queries.push_back({.query_id = denial.request.denial_nonce | kProofQueryFlag, .key = key});
+  // The query without the page stays, because nodes of release 968c958 drop the other one.
+  if (denial.request.operation == DirectoryOperation::kList &&
+      std::ranges::count(contended_nonces_, denial.request.denial_nonce) > 0 &&
+      get_encoded_size(denial.reply.rows) <= kMaxQueryPageBytes) {
+    CatalogQuery query = queries.front();
+    query.page_records.emplace();
+    for (const DirectoryRow& row : denial.reply.rows) query.page_records->push_back(row.record);
+    queries.push_back(std::move(query));
+  }
+  return queries;
 }
 
 void DenialProver::handle_answer(const CatalogAnswer& answer) {
@@ -45,13 +62,30 @@ void DenialProver::handle_answer(const CatalogAnswer& answer) {
   });
 }
 
-bool DenialProver::add_answer(PendingDenial& denial, const CatalogAnswer& answer) const {
+void DenialProver::add_to_proof(PendingDenial& denial, const CatalogAnswer& answer) {
+  if (denial.request.operation == DirectoryOperation::kList &&
+      answer.listing_digest != compute_listing_digest(denial.reply.rows)) {
+    if (std::ranges::count(contended_nonces_, denial.request.denial_nonce) == 0)
+      contended_nonces_.push_back(denial.request.denial_nonce);
+    if (contended_nonces_.size() > kMaxContendedNonceCount) contended_nonces_.pop_front();
+    return;
+  }
   DenialProof& proof = denial.proof;
-  if (denial.unanswered_queries.erase({answer.query.origin_id, answer.query.key}) == 0) return false;
+  std::erase_if(proof.answers, [&](const CatalogAnswer& other) {
+    return other.query.origin_id == answer.query.origin_id && other.query.key == answer.query.key;
+  });
   proof.answers.push_back(answer);
   if (std::ranges::count(proof.credentials, answer.query.origin_id, &OriginCredential::origin_id) == 0)
     std::ranges::copy(origins_->find_origin(answer.query.origin_id)->credentials,
                       std::back_inserter(proof.credentials));
+}
+
+bool DenialProver::add_answer(PendingDenial& denial, const CatalogAnswer& answer) {
+  const auto query = denial.unanswered_queries.find({answer.query.origin_id, answer.query.key});
+  if (query == denial.unanswered_queries.end()) return false;
+  denial.unanswered_queries.erase(query);
+  add_to_proof(denial, answer);
+  const DenialProof& proof = denial.proof;
   const bool is_confirmed = is_denial_confirmed(denial.request, denial.reply, proof.answers);
   if (!is_confirmed && !denial.unanswered_queries.empty()) return false;
   DirectoryReply reply = denial.reply;

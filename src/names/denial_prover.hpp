@@ -1,6 +1,7 @@
 // Adds a DenialProof to each "not found" reply and each page of a listing whose request asks for one.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "names/denial_proof.hpp"
@@ -18,7 +19,8 @@ class DenialProver {
       : routes_(&routes), origins_(&origins), queries_(&queries) {}
 
   /// Sends `reply` once the origins have answered for the nonce of `request`. If they disagree, or after a
-  /// timeout, it sends the reply without a proof, so that the client repeats its request.
+  /// timeout, it sends the reply without a proof, so that the client repeats its request. Once they have
+  /// disagreed on a page, the queries of that request also carry the page.
   void prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
                     ReplySender send_reply);
 
@@ -35,17 +37,22 @@ class DenialProver {
     DirectoryReply reply;
     ReplySender send_reply;
     TimePoint end_time;
-    std::set<std::pair<NodeId, CatalogKey>> unanswered_queries;
+    std::multiset<std::pair<NodeId, CatalogKey>> unanswered_queries;
     DenialProof proof;
   };
 
+  /// Returns the queries for each origin, without its ID.
+  [[nodiscard]] std::vector<CatalogQuery> list_queries(const PendingDenial& denial) const;
+
   /// Returns whether the reply is sent.
-  bool add_answer(PendingDenial& denial, const CatalogAnswer& answer) const;
+  bool add_answer(PendingDenial& denial, const CatalogAnswer& answer);
+  void add_to_proof(PendingDenial& denial, const CatalogAnswer& answer);
 
   const DistanceVector* routes_;
   const OriginRegistry* origins_;
   QueryForwarder* queries_;
   std::list<PendingDenial> pending_denials_;  ///< By ascending `end_time`.
+  std::deque<uint64_t> contended_nonces_;  ///< Of the latest listings on whose page an origin has disagreed.
   RateLimiter rate_limiter_;
   uint64_t overload_count_ = 0;
 };

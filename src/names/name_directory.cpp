@@ -184,8 +184,10 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   }
   open->freshness = reply.freshness;
   open->origin_count = reply.origin_count;
-  if (open->request.denial_nonce != 0 && reply.freshness == Freshness::kConfirmed &&
-      denies_names(open->request, reply)) {
+  // A page can be complete although a concurrent change keeps it from being confirmed.
+  const bool is_provable = reply.freshness == Freshness::kConfirmed ||
+                           (open->request.operation == DirectoryOperation::kList && has_read_quorum(reply));
+  if (open->request.denial_nonce != 0 && is_provable && denies_names(open->request, reply)) {
     prover_->prove_denial(now, open->request, reply, open->send_reply);
   } else {
     open->send_reply(encode_directory_reply(reply));

@@ -1,7 +1,6 @@
 #include "names/query_forwarder.hpp"
 
 #include "names/answer_signatures.hpp"
-#include "names/catalog_listing.hpp"
 #include "names/message_size.hpp"
 
 namespace rankcast {
@@ -79,18 +78,21 @@ void QueryForwarder::send_queued_answers() {
   queued_answers_.clear();
 }
 
-std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery query) const {
+std::optional<CatalogAnswer> QueryForwarder::make_local_answer(CatalogQuery query) {
   if (routes_->get_route(node_id_).distance != 0) return std::nullopt;
   query.origin_id = node_id_;
   return make_answer(std::move(query));
 }
 
-CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) const {
+CatalogAnswer QueryForwarder::make_answer(CatalogQuery query) {
   const LogState& log = *catalog_->find_log(query.origin_id);
   std::vector<CatalogEntry> entries = catalog_->find_entries(query.origin_id, query.key);
   const Digest query_digest = compute_query_digest(query);
   const auto* range = std::get_if<NameRange>(&query.key);
-  const Digest listing_digest = range != nullptr ? compute_listing_digest(*catalog_, *range) : Digest{};
+  const Digest listing_digest = range != nullptr && local_status_.state == VoterState::kCurrent
+                                    ? pages_.choose_digest(query, *range)
+                                    : Digest{};
+  query.page_records.reset();
   query.vote_request.reset();
   CatalogAnswer answer{.query = std::move(query),
                        .description = log.description,

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "base/random.hpp"
-#include "names/catalog.hpp"
+#include "names/page_verifier.hpp"
 #include "routing/distance_vector.hpp"
 #include "routing/origin_registry.hpp"
 
@@ -22,7 +22,8 @@ class QueryForwarder {
         catalog_(&catalog),
         routes_(&routes),
         origins_(&origins),
-        send_message_(std::move(send_message)) {}
+        send_message_(std::move(send_message)),
+        pages_(catalog) {}
 
   /// Sets the nonce of `query`, and sends it.
   void send_query(CatalogQuery query);
@@ -33,7 +34,7 @@ class QueryForwarder {
   void handle_query(FaceId face_id, CatalogQuery query);
 
   /// Returns the answer from this node's own log, without a signature, or nullopt if it is not an origin.
-  [[nodiscard]] std::optional<CatalogAnswer> make_local_answer(CatalogQuery query) const;
+  [[nodiscard]] std::optional<CatalogAnswer> make_local_answer(CatalogQuery query);
   void send_vote_answer(FaceId face_id, CatalogQuery query, const VoteResult& vote_result);
   void set_local_status(const VoterStatus& status) { local_status_ = status; }
 
@@ -48,7 +49,7 @@ class QueryForwarder {
   [[nodiscard]] uint64_t get_invalid_answer_count() const { return invalid_answer_count_; }
 
  private:
-  [[nodiscard]] CatalogAnswer make_answer(CatalogQuery query) const;
+  [[nodiscard]] CatalogAnswer make_answer(CatalogQuery query);
   [[nodiscard]] uint64_t compute_nonce(const Digest& query_digest) const;
   void forward_query(const CatalogQuery& query);
   void queue_answer(FaceId face_id, CatalogAnswer answer);
@@ -61,6 +62,7 @@ class QueryForwarder {
   const DistanceVector* routes_;
   const OriginRegistry* origins_;
   RoutingMessageSender send_message_;
+  PageVerifier pages_;
   std::vector<CatalogAnswer> queued_answers_;  ///< The next poll() signs them together.
   std::vector<FaceId> queued_face_ids_;
   std::vector<NodeId> loading_origins_;

@@ -173,7 +173,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   [[nodiscard]] size_t get_backlog() const {
-    return replicator_.get_job_count() + verifier_.get_remaining_count() + releases_.count_missing_keys();
+    return replicator_.get_backlog() + verifier_.get_remaining_count() + releases_.count_missing_keys();
   }
 
   OriginOptions options_;

@@ -21,6 +21,17 @@ constexpr Duration kMinRetryDelay = 1s;
 /// Each attempt can read or fetch the whole content, so a permanent failure must not repeat quickly.
 constexpr Duration kMaxRetryDelay = 5min;
 
+constexpr const char* kUntrustedFailureReason =
+    "its key is not trusted, and no neighboring origin supplies it; trust the key, or unpublish the name";
+
+/// The logs of the holders of a new content show it within this time.
+constexpr Duration kHolderReportDelay = 2s;
+
+bool lacks_second_holder(const Catalog& catalog, const Manifest& manifest) {
+  return std::ranges::count_if(catalog.find_holders(manifest),
+                               [&](NodeId origin_id) { return !catalog.is_origin_retired(origin_id); }) < 2;
+}
+
 }  // namespace
 
 void Replicator::handle_publication(const std::shared_ptr<const Manifest>& manifest) {
@@ -50,11 +61,18 @@ bool Replicator::is_job_needed(const Job& job) const {
   const Manifest& manifest = *job.manifest;
   if (job.is_repair) return inventory_->get_damaged_contents().contains(manifest.content_id);
   const auto entry = inventory_->find_entry(get_reference(manifest));
-  // The origins keep the content of a removed key, so a replacement needs it too.
+  // The origins keep the content of a removed key, so a replacement needs it too. If only a minority has
+  // removed the key, it needs it while the others lack two copies.
   const Catalog& catalog = routing_->get_catalog();
   return entry && entry->record && !entry->is_complete &&
          (catalog.is_trusted(*entry->manifest) ||
-          catalog.is_key_rejected(entry->manifest->publisher_key, manifest.name));
+          catalog.is_key_rejected(entry->manifest->publisher_key, manifest.name) ||
+          lacks_second_holder(catalog, manifest));
+}
+
+bool Replicator::is_disputed(const Job& job) const {
+  return !job.is_repair && !is_trusted(job) &&
+         !routing_->get_catalog().is_key_rejected(job.manifest->publisher_key, job.manifest->name);
 }
 
 bool Replicator::can_start_job(TimePoint now, const Job& job) const {
@@ -92,7 +110,7 @@ TimePoint Replicator::poll(TimePoint now) {
     }
   }
   if (now >= next_start_time_) start_jobs(now);
-  return get_job_count() == 0 ? kNoDeadline : next_start_time_;
+  return waiting_jobs_.empty() && running_jobs_.empty() ? kNoDeadline : next_start_time_;
 }
 
 void Replicator::start_jobs(TimePoint now) {
@@ -105,6 +123,7 @@ void Replicator::start_jobs(TimePoint now) {
       waiting = waiting_jobs_.erase(waiting);
       continue;
     }
+    if (job.retry_time == TimePoint{} && is_disputed(job)) job.retry_time = now + kHolderReportDelay;
     // A repair uses whichever name of the content is still served.
     const ContentId& content_id = job.manifest->content_id;
     const auto manifest = job.is_repair ? inventory_->find_served_manifest(content_id) : job.manifest;
@@ -132,6 +151,13 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
     *result ? finish_job(running.job) : retry_job(now, running.job, result->error().message);
     return true;
   }
+  if (!running.job.is_repair && !is_trusted(running.job) &&
+      transfers_->is_transfer_refused(running.job.manifest->content_id) &&
+      routing_->list_remote_origins().size() + 1 >= options_->origin_count) {
+    running.job.is_refused = true;
+    retry_job(now, running.job, kUntrustedFailureReason);
+    return true;
+  }
   if (std::exchange(running.step_count, transfer.get_step_count()) != transfer.get_step_count() ||
       transfer.is_waiting_for_disk()) {
     running.progress_time = now;
@@ -142,9 +168,7 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
   if (is_served && routing_->get_route(running.job.manifest->content_id).next_hops.empty())
     running.job.retry_delay = {};
   retry_job(now, running.job,
-            is_served ? "no reachable origin supplies the missing generations"
-                      : "its key is not trusted, and no neighboring origin supplies it; trust the key, or "
-                        "unpublish the name");
+            is_served ? "no reachable origin supplies the missing generations" : kUntrustedFailureReason);
   return true;
 }
 
@@ -165,6 +189,12 @@ void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
   spdlog::warn("the {} of {} failed and will be retried: {}", job.is_repair ? "repair" : "replication",
                job.manifest->name, reason);
   add_job(job);
+}
+
+size_t Replicator::get_backlog() const {
+  const auto is_counted = [this](const Job& job) { return !job.is_refused || is_trusted(job); };
+  return std::ranges::count_if(waiting_jobs_, [&](const auto& item) { return is_counted(item.second); }) +
+         std::ranges::count_if(running_jobs_, [&](const auto& item) { return is_counted(item.second.job); });
 }
 
 void Replicator::collect_metrics(MetricList& metrics) const {

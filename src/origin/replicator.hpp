@@ -22,7 +22,8 @@ class Replicator {
   /// Call it between TransferManager::collect_results() and TransferManager::poll().
   TimePoint poll(TimePoint now);
 
-  [[nodiscard]] size_t get_job_count() const { return waiting_jobs_.size() + running_jobs_.size(); }
+  /// Omits the jobs for content of an untrusted key that no neighbor supplies, because waiting cannot help.
+  [[nodiscard]] size_t get_backlog() const;
   void collect_metrics(MetricList& metrics) const;
 
  private:
@@ -32,6 +33,7 @@ class Replicator {
     Duration retry_delay{};
     TimePoint retry_time;
     TimePoint local_retry_time;  ///< Until then, a stalled repair starts only if it has a source.
+    bool is_refused = false;     ///< While all origins were reachable, each neighbor has refused its content.
   };
 
   struct RunningJob {
@@ -46,6 +48,9 @@ class Replicator {
 
   [[nodiscard]] bool is_job_needed(const Job& job) const;
   [[nodiscard]] bool is_trusted(const Job& job) const;
+
+  /// Returns whether this origin, but no majority, rejects the key of the content that `job` copies.
+  [[nodiscard]] bool is_disputed(const Job& job) const;
   [[nodiscard]] bool can_start_job(TimePoint now, const Job& job) const;
   void start_jobs(TimePoint now);
 

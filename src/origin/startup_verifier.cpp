@@ -51,8 +51,10 @@ TimePoint StartupVerifier::poll(TimePoint now) {
 }
 
 GenerationSet StartupVerifier::get_held_generations(const ContentId& content_id) const {
-  return inventory_->get_generations(
-      content_id, [](const Inventory::Entry& entry) { return entry.held_record != nullptr; });
+  // A name that the catch-up has brought relies on the copy before its record is durable.
+  return inventory_->get_generations(content_id, [](const Inventory::Entry& entry) {
+    return entry.held_record != nullptr || (entry.record != nullptr && entry.is_complete);
+  });
 }
 
 bool StartupVerifier::verify_content(TimePoint now, const ContentId& content_id) {

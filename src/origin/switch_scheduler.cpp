@@ -12,6 +12,15 @@ bool is_release_of_target(const NameRecord& record, const ChannelPointer& pointe
          get_epoch(record.sequence_number) == get_epoch(pointer.target_sequence_number);
 }
 
+/// Returns whether the key of the switch `record` has also made the last of the channel's `records`. An
+/// origin keeps such a switch while the key is out of its trust, as it keeps that record.
+bool follows_own_record(const NameRecord& record, const RecordSet& records) {
+  const RecordPointer current = records.find_current_record();
+  return current && current->get_publisher_key() == record.signer_key &&
+         current->sequence_number + 1 == record.sequence_number &&
+         has_valid_signatures(record, RecordStage::kCommitted);
+}
+
 }  // namespace
 
 SwitchScheduler::SwitchScheduler(NodeId node_id, const StoreRecords& loaded, RoutingAgent& routing,
@@ -31,6 +40,11 @@ SwitchScheduler::SwitchScheduler(NodeId node_id, const StoreRecords& loaded, Rou
 
 void SwitchScheduler::schedule_switch(TimePoint now, const NameRecord& record,
                                       const ResultHandler& handle_result) {
+  if (const Result<> trust = catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted);
+      !trust) {
+    handle_result(trust);
+    return;
+  }
   store_switch(record, [this, now, name = record.get_name(), handle_result](const Result<>& result) {
     result ? confirmations_.push_back({name, now + kSwitchCopyTimeout, handle_result})
            : handle_result(result);
@@ -38,6 +52,11 @@ void SwitchScheduler::schedule_switch(TimePoint now, const NameRecord& record,
 }
 
 void SwitchScheduler::handle_request(const NameRecord& record, const VoteResultSender& send_result) {
+  if (const Result<> trust = catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted);
+      !trust && !follows_own_record(record, catalog_->get_records(record.get_name()))) {
+    send_result({VoteOutcome::kUnavailable, trust.error().message});
+    return;
+  }
   store_switch(record, [send_result](const Result<>& result) {
     send_result(result ? VoteResult{} : VoteResult{VoteOutcome::kUnavailable, result.error().message});
   });
@@ -45,11 +64,6 @@ void SwitchScheduler::handle_request(const NameRecord& record, const VoteResultS
 
 void SwitchScheduler::store_switch(const NameRecord& record, const ResultHandler& handle_result) {
   const std::string& name = record.get_name();
-  if (const Result<> trust = catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted);
-      !trust) {
-    handle_result(trust);
-    return;
-  }
   // Otherwise a later command has replaced the switch, or another origin has announced it.
   if (const RecordPointer other = find_switch(name);
       !catalog_->get_records(name).covers_record(record) && (!other || supersedes(record, *other))) {

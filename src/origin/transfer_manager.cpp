@@ -144,6 +144,14 @@ void TransferManager::check_rejections(TimePoint now, const ContentId& content_i
   const uint64_t step_count = running.transfer.lock()->get_step_count();
   if (std::exchange(running.step_count, step_count) != step_count || running.route.next_hops.empty())
     running.progress_time = now;
+  // The status of a hop covers all contents, so a pending request may be this transfer's.
+  const auto has_refused = [this](FaceId face_id) {
+    const NextHopStatus status = consumer_.get_next_hop_status(face_id);
+    return status.last_nack_reason == NackReason::kNoRoute && !status.has_requests;
+  };
+  running.is_refused = now >= running.progress_time + kRejectionTimeout &&
+                       !running.transfer.lock()->is_waiting_for_disk() &&
+                       std::ranges::all_of(running.route.next_hops, has_refused);
   const auto has_rejected = [this](FaceId face_id) {
     return consumer_.get_next_hop_status(face_id).last_nack_reason == NackReason::kUnavailable;
   };
@@ -183,6 +191,11 @@ Route TransferManager::get_route(const ContentId& content_id) {
 void TransferManager::handle_generation(TimePoint /*now*/, const GenerationKey& key,
                                         std::shared_ptr<const Generation> generation) {
   if (const auto transfer = find_transfer(key.content_id)) transfer->handle_generation(key.index, generation);
+}
+
+bool TransferManager::is_transfer_refused(const ContentId& content_id) const {
+  const auto found = transfers_.find(content_id);
+  return found != transfers_.end() && found->second.is_refused;
 }
 
 void TransferManager::handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) {

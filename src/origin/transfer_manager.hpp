@@ -29,6 +29,9 @@ class TransferManager final : public ConsumerDelegate {
   /// Returns the unfinished transfer of the content, or nullptr.
   [[nodiscard]] std::shared_ptr<Transfer> find_transfer(const ContentId& content_id) const;
 
+  /// Returns whether every source of the running transfer has answered that it does not serve the content.
+  [[nodiscard]] bool is_transfer_refused(const ContentId& content_id) const;
+
   /// Applies the results of finished transfers to the inventory. Call it before the holders of handles read
   /// those results.
   void collect_results();
@@ -56,6 +59,7 @@ class TransferManager final : public ConsumerDelegate {
     TimePoint suspend_time = kNoDeadline;
     uint64_t step_count = 0;
     TimePoint progress_time;  ///< When `step_count` last changed, or the route was last empty.
+    bool is_refused = false;
   };
 
   using MarkerUpdate = Result<> (*)(const Store& store, const ContentId& content_id);

@@ -22,6 +22,9 @@ class NameChangeNode final : public Node {
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
 
+  /// The node then only relays routing messages between the origins, until its timeout.
+  void disable_requests() { proposer_.set_enabled(false); }
+
   /// Empty until the operation has ended. On success, it has the records that the change has led to, or that
   /// the lookup has found.
   [[nodiscard]] const std::optional<Result<RecordSet>>& get_result() const { return result_; }

@@ -60,6 +60,13 @@ Result<> check_schedulable(const Manifest& manifest, std::optional<uint64_t> rel
 
 }  // namespace
 
+Result<> check_no_switch(const std::string& name, const RecordSet& /*records*/,
+                         const std::set<std::string>& channel_names) {
+  if (!channel_names.contains(name)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "it is a channel with a scheduled switch; publish under another name");
+}
+
 NameChangeRequest make_unpublish_request(const ContentReference& reference, uint64_t timestamp,
                                          const PrivateKey& private_key) {
   const auto is_unknown_name = std::make_shared<bool>();

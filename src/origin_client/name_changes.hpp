@@ -16,6 +16,11 @@ struct NameChangeRequest {
   };
 };
 
+/// A ProposerOptions::check_channels that fails with kConflict if `name` has a scheduled switch. Until its
+/// first switch, a channel has no pointer.
+Result<> check_no_switch(const std::string& name, const RecordSet& records,
+                         const std::set<std::string>& channel_names);
+
 NameChangeRequest make_unpublish_request(const ContentReference& reference, uint64_t timestamp,
                                          const PrivateKey& private_key);
 

@@ -155,7 +155,7 @@ void Proposer::found_network_if_new() {
 
 void Proposer::finish_call(TimePoint now) {
   if (phase_ == Phase::kReading) {
-    must_complete_vote() ? start_ballot() : finish_read(now, {});
+    must_complete_vote() ? start_ballot() : finish_read(now, check_channels());
   } else if (phase_ == Phase::kPreparing) {
     finish_prepare(now);
   } else if (phase_ == Phase::kAcceptingOnHolders && !are_all_origins_holders()) {
@@ -214,7 +214,7 @@ void Proposer::choose_proposal(TimePoint now) {
     retraction_reason_ = {};
   }
   if (!options_.choose_change && !must_complete_vote()) {
-    finish_read(now, {});
+    finish_read(now, check_channels());
   } else if (pending && !is_own_vote) {
     decide_foreign_vote(now, *pending);
   } else if (own_proposal_ && !retraction_reason_ && skipped_number == 0) {
@@ -230,9 +230,7 @@ void Proposer::decide_foreign_vote(TimePoint now, const Vote& vote) {
     return;
   }
   // Completing a withdrawal breaks the same channels as proposing one.
-  const Result<> result = is_foreign_withdrawal(vote.proposal) && options_.check_channels
-                              ? options_.check_channels(get_records(), list_channel_names())
-                              : Result<>{};
+  const Result<> result = is_foreign_withdrawal(vote.proposal) ? check_channels() : Result<>{};
   result ? start_accept(vote.proposal) : finish_read(now, result);
 }
 
@@ -253,9 +251,9 @@ bool Proposer::discard_outdated_proposal() {
 void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
   const RecordSet& records = get_records();
   Result<NameChange> change = retraction_reason_.and_then([&] { return options_.choose_change(records); });
-  if (change && options_.check_channels && !has_proposed())
-    change = options_.check_channels(records, list_channel_names()).and_then([&] { return change; });
+  if (change && !has_proposed()) change = check_channels().and_then([&] { return change; });
   if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
+    if (!own_proposal_) options_.handle_hidden_outcome(records);
     // Proposing again could apply the change twice, and undo the change that has followed it.
     result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");
   } else if (!change) {
@@ -302,6 +300,10 @@ Result<> Proposer::check_grants() const {
     return make_error(ErrorCode::kNotFound, "another command unpublishes {}",
                       proposal_.get_channel_pointer()->target.name);
   }
+  return check_channels();
+}
+
+Result<> Proposer::check_channels() const {
   return options_.check_channels ? options_.check_channels(get_records(), list_channel_names()) : Result<>{};
 }
 

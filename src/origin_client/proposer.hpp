@@ -33,10 +33,14 @@ struct ProposerOptions {
   /// if an origin has a record or vote that withdraws its target.
   bool is_channel_set = false;
 
-  /// If set, runs before the first proposal, before its commit and before the completion of another
-  /// publisher's withdrawal, with the channels that some origin shows as pointing to the name. Those include
-  /// every one that a majority has accepted. An error ends the operation.
+  /// If set, runs at the end of a read, before the first proposal, before its commit and before the
+  /// completion of another publisher's withdrawal, with the channels that some origin shows as pointing to
+  /// the name. Those include every one that a majority has accepted. An error ends the operation.
   std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
+
+  /// Runs before the operation fails because later records hide whether the change has taken effect. No vote
+  /// for the change is pending then.
+  std::function<void(const RecordSet&)> handle_hidden_outcome = [](const RecordSet& /*records*/) {};
 };
 
 /// Returns a change that leaves the name as `records` have it.
@@ -119,6 +123,7 @@ class Proposer final : private RoutingDelegate {
 
   /// Returns why the own proposal, which a majority has accepted, must not be committed.
   [[nodiscard]] Result<> check_grants() const;
+  [[nodiscard]] Result<> check_channels() const;
   [[nodiscard]] std::set<std::string> list_channel_names() const;
   [[nodiscard]] bool are_records_replicated() const;
 

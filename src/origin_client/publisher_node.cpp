@@ -1,7 +1,7 @@
 #include "origin_client/publisher_node.hpp"
 
+#include "origin_client/name_changes.hpp"
 #include "origin_client/origin_sessions.hpp"
-#include "origin_client/proposer.hpp"
 #include "origin_client/source_file.hpp"
 #include "origin_protocol/generation_server.hpp"
 
@@ -13,14 +13,6 @@ constexpr uint64_t kCacheBytesPerOrigin = uint64_t{32} << 20;
 
 /// After two confirmations, a further origin that makes no progress for this long is left to replication.
 constexpr Duration kExtraOriginTimeout = 10s;
-
-/// Until its first switch, a channel has no record.
-Result<> check_no_switch(const std::string& name, const RecordSet& /*records*/,
-                         const std::set<std::string>& channel_names) {
-  if (!channel_names.contains(name)) return {};
-  return make_error(ErrorCode::kConflict,
-                    "it is a channel with a scheduled switch; publish under another name");
-}
 
 }  // namespace
 

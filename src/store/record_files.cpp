@@ -64,25 +64,25 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
           witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
   has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
                             (!restore_detector_.is_intact() && !file_names->empty());
+  needs_unverified_marker_ = has_unverified_content_ && !restore_detector_.is_intact();
   if (!restore_detector_.is_intact() || *record_count_change != 0) {
     // Without room for the markers the origin can still serve, and its next start detects the same.
-    std::ignore = run_with_spare_files(
-        [&] {
-          return (has_unverified_content_ ? create_unverified_marker() : Result<>{}).and_then([&] {
-            return restore_detector_.replace_marker(*record_count_change);
-          });
-        },
-        kSpareFileCount);
+    std::ignore = run_with_spare_files([&] { return replace_marker(*record_count_change); }, kSpareFileCount);
   }
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
   restore_spare_files();
   return std::get<StoreId>(*identity);
 }
 
-Result<> RecordFiles::create_unverified_marker() const {
-  RANKCAST_RETURN_IF_ERROR(
-      file_system_->open_file(get_unverified_marker_path(store_directory_), OpenMode::kReadWriteOrCreate));
-  return file_system_->sync_directory(store_directory_);
+Result<> RecordFiles::replace_marker(int64_t record_count_change) const {
+  // The new marker makes the store look intact, so only the other file can then show that it is a copy.
+  if (needs_unverified_marker_) {
+    RANKCAST_RETURN_IF_ERROR(
+        file_system_->open_file(get_unverified_marker_path(store_directory_), OpenMode::kReadWriteOrCreate));
+    RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
+    needs_unverified_marker_ = false;
+  }
+  return restore_detector_.replace_marker(record_count_change);
 }
 
 Result<std::set<std::string>> RecordFiles::list_record_files() const {
@@ -128,19 +128,19 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   for (const Path& directory : list_copy_directories())
     writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes); });
   const auto write_copies = [&] { return file_system_->run_concurrently(writes); };
-  const auto replace_marker = [&] { return restore_detector_.replace_marker(is_new ? 1 : 0); };
+  const auto count_record = [&] { return replace_marker(is_new ? 1 : 0); };
   const Result<> result =
       run_with_spare_files(write_copies, count_usable_spare_files(record, spare_use, is_new)).and_then([&] {
-        return run_with_spare_files(replace_marker, kSpareFileCount);
+        return run_with_spare_files(count_record, kSpareFileCount);
       });
   restore_used_spare_files();
   return result;
 }
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {
-  const auto replace_marker = [this] { return restore_detector_.replace_marker(-1); };
+  const auto count_removal = [this] { return replace_marker(-1); };
   const Result<> result =
-      (has_record(file_name) ? run_with_spare_files(replace_marker, kSpareFileCount) : Result<>{})
+      (has_record(file_name) ? run_with_spare_files(count_removal, kSpareFileCount) : Result<>{})
           .and_then(
               [&] { return file_system_->remove_file(get_mirror_directory(store_directory_) / file_name); })
           .and_then(

@@ -78,7 +78,7 @@ class RecordFiles {
   [[nodiscard]] Result<Bytes> read_file(const Path& path) const;
   [[nodiscard]] Result<Record> read_record(const Path& path) const;
   [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes) const;
-  [[nodiscard]] Result<> create_unverified_marker() const;
+  [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
   /// Repeats `operation` while it fails, each time after it has emptied or deleted one more of the first
   /// `usable_count` spare files.
@@ -94,6 +94,7 @@ class RecordFiles {
   Path store_directory_;
   RestoreDetector restore_detector_;
   bool has_unverified_content_ = false;
+  mutable bool needs_unverified_marker_ = false;  ///< A full disk can delay it beyond the start.
   bool has_witness_ = false;
 };
 

@@ -70,24 +70,70 @@ RecordSet look_up_target(const PublisherContext& context, const ContentReference
   return run_name_change(context, make_target_lookup_request(target, context.private_key)).records;
 }
 
+/// What one vote of a `channel set` has seen.
+struct SetAttempt {
+  uint64_t timestamp = get_unix_timestamp();
+  std::optional<uint64_t> first_version;  ///< Of the channel, before the first proposal.
+  uint64_t hiding_version = 0;            ///< Unless it is 0, it hides whether the change has taken effect.
+};
+
+/// Returns the version that `attempt` has created, or 0 if there is none. Returns nullopt if
+/// the history lacks a version that may be that one.
+std::optional<uint64_t> find_own_version(const PublisherContext& context, const std::string& channel_name,
+                                         const SetAttempt& attempt) try {
+  uint64_t previous_version = attempt.first_version.value_or(0);
+  bool has_gap = false;
+  PublisherContext query_context = context;
+  query_context.handle_warning = [](const std::string& /*message*/) {};
+  for (const ChannelChange& change : list_channel_history(query_context, channel_name)) {
+    if (change.is_scheduled || change.version <= previous_version) continue;
+    if (change.timestamp == attempt.timestamp &&
+        change.publisher_key == derive_public_key(context.private_key))
+      return change.version;
+    has_gap |= get_slot(change.version) != get_slot(previous_version) + 1;
+    previous_version = change.version;
+  }
+  return has_gap || previous_version < attempt.hiding_version ? std::nullopt : std::optional<uint64_t>(0);
+} catch (const CommandError& /*error*/) {
+  return std::nullopt;
+}
+
 /// If the vote meets an unpublish of the target, this decides that unpublish, and starts again if the target
-/// remains. `has_switch` receives whether the origins had a scheduled switch when they voted.
-NameChangeOutcome switch_channel(const PublisherContext& context, const std::string& channel_name,
-                                 const ContentReference& target, RecordSet target_records, bool& has_switch) {
+/// remains. If later changes hide the outcome of the vote, the history decides it. `has_switch` receives
+/// whether the origins had a scheduled switch when they voted.
+ChannelOutcome switch_channel(const PublisherContext& context, const std::string& channel_name,
+                              const ContentReference& target, RecordSet target_records, bool& has_switch) {
+  const auto end_time = std::chrono::steady_clock::now() + context.timeout;
   while (true) {
+    SetAttempt attempt;
     NameChangeRequest request =
-        make_channel_request(channel_name, target, target_records, get_unix_timestamp(), context.private_key);
-    request.proposer_options.check_channels = [&](const RecordSet& /*records*/,
+        make_channel_request(channel_name, target, target_records, attempt.timestamp, context.private_key);
+    request.proposer_options.check_channels = [&](const RecordSet& records,
                                                   const std::set<std::string>& channel_names) {
+      attempt.first_version = attempt.first_version.value_or(records.get_sequence_number());
       has_switch = channel_names.contains(channel_name);
       return Result<>{};
     };
+    request.proposer_options.handle_hidden_outcome = [&](const RecordSet& records) {
+      attempt.hiding_version = records.get_sequence_number();
+    };
     try {
-      return run_name_change(context, request);
+      const NameChangeOutcome outcome = run_name_change(context, request);
+      return {outcome.records.get_sequence_number(), *target.content_id, false, outcome.origins};
     } catch (const CommandError& error) {
-      if (error.get_code() != ErrorCode::kNotFound) throw;
+      if (attempt.hiding_version != 0) {
+        const std::optional<uint64_t> version = find_own_version(context, channel_name, attempt);
+        if (version > 0U) {
+          const NameChangeRequest read = make_read_request(channel_name, context.private_key);
+          return {*version, *target.content_id, false, run_name_change(context, read).origins};
+        }
+        if (!version || std::chrono::steady_clock::now() >= end_time) throw;
+      } else if (error.get_code() != ErrorCode::kNotFound) {
+        throw;
+      }
     }
-    run_name_change(context, make_fence_request(target.name, context.private_key));
+    if (attempt.hiding_version == 0)
+      run_name_change(context, make_fence_request(target.name, context.private_key));
     target_records = look_up_target(context, target);
   }
 }
@@ -105,7 +151,7 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
   if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
     return schedule_switch(context, channel_name, target, target_records);
   bool has_switch = false;
-  const NameChangeOutcome outcome =
+  ChannelOutcome outcome =
       switch_channel(context, channel_name, get_reference(*manifest), target_records, has_switch);
   if (has_switch && !scheduled_name) warn_of_cancelled_switch(context, channel_name, "a name under embargo");
   if (manifest->is_embargoed()) {
@@ -115,7 +161,7 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
                     "channel needs --at-release",
                     target.name));
   }
-  return {outcome.records.get_sequence_number(), manifest->content_id, false, outcome.origins};
+  return outcome;
 }
 
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,

@@ -66,13 +66,23 @@ std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest&
   return store_ids;
 }
 
+/// A scheduled switch occupies the name, and the fence would cancel it. Only then the result is empty.
+RecordSet fence_name(const PublisherContext& context, const std::string& name) try {
+  NameChangeRequest request = make_fence_request(name, context.private_key);
+  request.proposer_options.check_channels = std::bind_front(check_no_switch, name);
+  return run_name_change(context, request).records;
+} catch (const CommandError& error) {
+  if (error.get_code() != ErrorCode::kConflict) throw;
+  return {};
+}
+
 /// All of `aliases` belong to versions of `name`.
 void remove_unused_name_aliases(const PublisherContext& context, const std::string& name,
                                 std::vector<Manifest> aliases) {
   RecordSet records = look_up_name(context, name);
   // An occupied name needs no fence: a publish of other content can only follow a new tombstone.
   if (!records.is_published() && records.find_channel_pointer() == nullptr)
-    records = run_name_change(context, make_fence_request(name, context.private_key)).records;
+    records = fence_name(context, name);
   std::erase_if(aliases, [&](const Manifest& alias) {
     return records.find_manifest(*parse_alias_owner(alias.name)) != nullptr;
   });
@@ -103,7 +113,11 @@ std::vector<Manifest> make_aliases(const ContentReference& version, std::span<co
 
 AliasOutcome publish_aliases(const PublisherContext& context, const ContentReference& version,
                              std::span<const Manifest> contents, const GenerationSource& repair_source) {
-  const uint64_t sequence_number = look_up_name(context, version.name).get_sequence_number();
+  // No fence stops a publish that has started beside a scheduled switch; see fence_name().
+  NameChangeRequest lookup = make_lookup_request(version.name, context.private_key);
+  lookup.description = "publish " + version.name;
+  lookup.proposer_options.check_channels = std::bind_front(check_no_switch, version.name);
+  const uint64_t sequence_number = run_name_change(context, lookup).records.get_sequence_number();
   std::mutex mutex;
   std::optional<std::set<StoreId>> common_store_ids;
   run_concurrently(context, make_aliases(version, contents), [&](const Manifest& alias) {

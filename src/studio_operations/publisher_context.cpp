@@ -1,5 +1,8 @@
 #include "studio_operations/publisher_context.hpp"
 
+#include <mutex>
+#include <thread>
+
 #include "config/key_files.hpp"
 #include "origin_client/listing_node.hpp"
 #include "origin_client/name_change_node.hpp"
@@ -8,8 +11,14 @@
 namespace rankcast {
 namespace {
 
+constexpr Duration kListingRetryDelay = 200ms;
+constexpr Duration kMaxRelayDuration = 24h;
+
+/// Sets `is_unconfirmed` if the origin has listed the names without a read quorum.
 Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& options,
-                                                    const std::function<bool()>& should_stop) {
+                                                    const std::function<bool()>& should_stop,
+                                                    bool& is_unconfirmed) {
+  is_unconfirmed = false;
   EventLoop loop;
   add_default_socket(loop);
   loop.add_periodic_task(20ms, [](TimePoint /*now*/) {});  // Wakes the loop to call `should_stop`.
@@ -17,7 +26,8 @@ Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& option
   loop.run_node(node, [&] { return node.get_result() || should_stop(); });
   if (!node.get_result()) return make_error(ErrorCode::kOther, "interrupted");
   RANKCAST_RETURN_IF_ERROR(*node.get_result());
-  if (!node.is_confirmed_by_origins())
+  is_unconfirmed = !node.is_confirmed_by_origins();
+  if (is_unconfirmed)
     return make_error(ErrorCode::kUnavailable,
                       "no read quorum of the origins has confirmed the list of names");
   std::vector<Manifest> manifests;
@@ -25,6 +35,40 @@ Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& option
     if (!publication.channel) manifests.push_back(publication.manifest);
   }
   return manifests;
+}
+
+/// Repeats an unconfirmed listing for the timeout of `options`, and calls `prepare_repeat` before each
+/// repeat.
+Result<std::vector<Manifest>> list_confirmed_manifests(const ListingOptions& options,
+                                                       const PublisherContext& context,
+                                                       const std::function<bool()>& should_stop,
+                                                       const std::function<void()>& prepare_repeat) {
+  bool is_unconfirmed = false;
+  auto listing = list_origin_manifests(options, should_stop, is_unconfirmed);
+  const auto end_time = std::chrono::steady_clock::now() + options.timeout;
+  while (is_unconfirmed && !should_stop() && std::chrono::steady_clock::now() < end_time) {
+    prepare_repeat();
+    std::this_thread::sleep_for(kListingRetryDelay);
+    ListingOptions repeat_options = options;
+    repeat_options.faces = make_face_options(Role::kPublisher, context.identity);
+    listing = list_origin_manifests(repeat_options, should_stop, is_unconfirmed);
+  }
+  return listing;
+}
+
+/// Connects the origins with each other until a stop is requested.
+void relay_routing_messages(const std::stop_token& stop_token, const PublisherContext& context) try {
+  EventLoop loop;
+  add_default_socket(loop);
+  loop.add_periodic_task(20ms, [](TimePoint /*now*/) {});
+  NameChangeNode node({make_face_options(Role::kPublisher, context.identity),
+                       context.origins,
+                       {.proposer_options = {.private_key = context.private_key}},
+                       kMaxRelayDuration});
+  node.disable_requests();
+  loop.run_node(node, [&] { return stop_token.stop_requested(); });
+} catch (const std::exception& /*error*/) {
+  return;  // The listing stays unconfirmed, and reports that.
 }
 
 template <class OriginCommandNode>
@@ -77,6 +121,11 @@ RecordSet look_up_name(const PublisherContext& context, const std::string& name)
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix) {
   context.check_cancellation();
   std::atomic<bool> has_listing = false;
+  std::once_flag relay_flag;
+  std::jthread relay;  // It stops after the calls have ended.
+  const auto start_relay = [&] {
+    std::call_once(relay_flag, [&] { relay = std::jthread(relay_routing_messages, std::cref(context)); });
+  };
   std::vector<std::future<Result<std::vector<Manifest>>>> calls;
   for (const OriginEndpoint& endpoint : context.origins) {
     const ListingOptions options{.faces = make_face_options(Role::kPublisher, context.identity),
@@ -84,7 +133,8 @@ std::vector<Manifest> list_manifests(const PublisherContext& context, const std:
                                  .query = name_prefix,
                                  .timeout = context.timeout};
     calls.push_back(std::async(std::launch::async, [&, options] {
-      auto listing = list_origin_manifests(options, [&] { return has_listing || *context.is_cancelled; });
+      auto listing = list_confirmed_manifests(
+          options, context, [&] { return has_listing || *context.is_cancelled; }, start_relay);
       if (listing) has_listing = true;
       return listing;
     }));

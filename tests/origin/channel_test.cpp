@@ -30,16 +30,6 @@ class ChannelTest : public testing::Test, public ReleaseFixture {
     return make_channel_request(kChannel, {target_name}, records, 1, kTestPrivateKey);
   }
 
-  /// From now on, a restart of an origin is not a reboot. A snapshot of a disk includes its witness.
-  void keep_witnesses() {
-    for (const size_t index : all_origins) {
-      cluster.get_origin(index).options.witness_directory = "/var";
-      cluster.restart_origin(index);
-      ASSERT_TRUE(cluster.wait_until_voting(index));
-    }
-    network.run_for(1s);
-  }
-
   static NameChangeRequest make_unforced_unpublish_request(const std::string& name) {
     NameChangeRequest request = make_unpublish_request({name}, 2, kTestPrivateKey);
     request.proposer_options.check_channels = [](const RecordSet& /*records*/,
@@ -169,7 +159,7 @@ TEST_F(ChannelTest, VersionExceedsThoseThatARestoreOfAllOriginsHasLost) {
 }
 
 TEST_F(ChannelTest, VersionsStayConsecutiveWhileAReadQuorumOfStoresIsIntact) {
-  keep_witnesses();
+  cluster.enable_witnesses();
   for (const size_t index : all_origins) cluster.stop_origin(index);
   cluster.wipe_origin(0);
   for (const size_t index : {1, 2}) cluster.restart_origin(index);
@@ -351,14 +341,14 @@ class ScheduledSwitchTest : public ChannelTest {
     network.run_for(1s);
   }
 
-  void expect_switch_at_the_release() {
+  void expect_switch_at_the_release(const testing::Matcher<uint64_t>& next_version = 4) {
     network.run_for(1min);
     EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
     const FetchNode& console = start_console(kChannel, {router}, {.after_channel_version = 2});
     release_target();
     EXPECT_EQ(wait_for_manifest(console, 1ms).value().name, kTestName);
     EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, kTestName);
-    EXPECT_EQ(set_channel("/game/1").value().get_sequence_number(), 4);
+    EXPECT_THAT(set_channel("/game/1").value().get_sequence_number(), next_version);
     EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/1");
   }
 
@@ -389,7 +379,9 @@ TEST_F(ScheduledSwitchTest, HolderThatLosesPowerWithoutTheOtherSwitchesOnceThatI
   network.run_for(1min);
   EXPECT_EQ(cluster.get_metric(1, "rankcast_origin_voting"), 0);
   cluster.wipe_origin(0);
-  expect_switch_at_the_release();
+  // The rebooted store may be a snapshot, so the lost disk starts an epoch.
+  expect_switch_at_the_release(
+      testing::Truly([](uint64_t version) { return get_slot(version) == 4 && get_epoch(version) > 0; }));
 }
 
 TEST_F(ScheduledSwitchTest, LaterChangeCancelsItAlsoOnAnOriginThatWasDown) {

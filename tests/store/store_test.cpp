@@ -42,6 +42,22 @@ TEST_F(StoreTest, IdSurvivesPowerLoss) {
   EXPECT_EQ(open_store(2)->get_id(), store_id);
 }
 
+TEST_F(StoreTest, CopyStaysUnverifiedIfItsFirstStartCannotStoreThat) {
+  import_content("/a", 10);
+  testbed::SimulatedFileSystem copy;
+  copy.copy_from(disk);
+  copy.set_fault_injector([](testbed::DiskOperation /*operation*/, const std::filesystem::path& path) {
+    return path == get_unverified_marker_path(kDirectory) ? testbed::DiskFault::kNoSpace
+                                                          : testbed::DiskFault::kNone;
+  });
+  {
+    const Result<Store> store = Store::open(copy, kDirectory, {{2}});
+    copy.set_fault_injector([](const auto&... /*arguments*/) { return testbed::DiskFault::kNone; });
+    ASSERT_TRUE(store->get_record_files().write_record(MembershipRecord{}, SpareUse::kAllowed));
+  }
+  EXPECT_TRUE(Store::open(copy, kDirectory, {{3}})->get_record_files().has_unverified_content());
+}
+
 TEST_F(StoreTest, SecondOpenFailsUntilTheFirstIsClosed) {
   {
     const Result<Store> first = open_store();

@@ -14,6 +14,7 @@ from harness import (
     require_condition,
     require_success,
 )
+from operations import wait_until_ready
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 NAME_PREFIX = "/cilverne/starfall"
@@ -96,6 +97,20 @@ class Studio:
         self.wait_for_votes(command)
         command.process.kill()
         command.wait_for_exit()
+
+
+class LinkedStudio(Studio):
+    """The last origin reaches the others only through `peer_links`, with a round trip of 300 ms."""
+
+    def __init__(self):
+        self.network = create_network()
+        self.origins = first, second, third = self.network.add_origins(3)
+        first.settings["peer"] = [second.address]
+        self.peer_links = [self.network.connect_daemons(third, peer, 100, 300) for peer in (first, second)]
+        for origin in self.origins:
+            origin.start_process()
+        self.router = self.network.start_router("edge", [first, second])
+        wait_until_ready(*self.origins)
 
 
 def flip_scattered_bits(data, first_offset):
