@@ -11,7 +11,9 @@ There was a second leak. A delta stores the differences of an approximate copy, 
 - A delta from a confidential base has only exact copies and literals. It stays, because the base can also be released first.
 - The version references the frames of the next base that is not confidential, which is normally the inherited public one. Without that, a fix of one byte would upload the whole game.
 
-A key for each frame would keep the reuse of preloads, but released consoles could not read such a version.
+The unchanged files cannot be reused in this format. One key encrypts every frame of a content, a console has preloaded the replaced file too, and nothing short of the key decrypts a frame. A key for each file
+would need a new format, which released consoles could not read, in the base: it is published before anyone knows of the fix. Its frames and delta segments could then no longer span files, and their boundaries
+would show which files the fix replaces. A fix still reuses the preload of a base that is released before the fix is published.
 
 | Cost | Before | After |
 |---|---|---|

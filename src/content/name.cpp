@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::string_view kAliasSeparator = "/.rankcast/";
 
+/// Fewer digits would let anyone find a rollback delta by trying all names.
+constexpr size_t kMinDigestDigitCount = 8;
+
 bool is_printable_utf8(std::string_view text) {
   for (ByteSpan bytes = as_byte_span(text); !bytes.empty();) {
     unsigned long code_point = 0;  // NOLINT(google-runtime-int): the type that OpenSSL requires
@@ -38,7 +41,7 @@ std::optional<std::string_view> find_name_error(std::string_view name) {
 }
 
 /// Returns whether `text` is the CONTENT_ID/COMPONENT of an internal name; see docs/tree-format.md.
-bool is_internal_suffix(std::string_view text) {
+bool is_internal_suffix(std::string_view text, bool may_be_truncated) {
   constexpr size_t kIdDigitCount = 2 * kDigestBytes;
   constexpr size_t kDeltaDigitCount = 32;
   constexpr size_t kMaxIndexDigitCount = 6;
@@ -49,7 +52,8 @@ bool is_internal_suffix(std::string_view text) {
   if (text.size() <= kMaxIndexDigitCount)
     return text.find_first_not_of("0123456789") == std::string_view::npos;
   if (text.starts_with("route-") || text.starts_with("files-")) text.remove_prefix(text.find('-') + 1);
-  return text.size() == kDeltaDigitCount && text.find_first_not_of(kHexDigits) == std::string_view::npos;
+  return text.size() >= (may_be_truncated ? kMinDigestDigitCount : kDeltaDigitCount) &&
+         text.size() <= kDeltaDigitCount && text.find_first_not_of(kHexDigits) == std::string_view::npos;
 }
 
 }  // namespace
@@ -121,10 +125,16 @@ std::string get_alias_prefix(std::string_view name, const ContentId& content_id)
   return fmt::format("{}{}{}", name, kAliasSeparator, to_string(content_id));
 }
 
+std::string append_name_digest(std::string_view prefix, ByteSpan digest) {
+  const std::string name = fmt::format("{}{}", prefix, format_hex(digest));
+  return name.substr(0, std::max(kMaxNameBytes, prefix.size() + kMinDigestDigitCount));
+}
+
 Result<ContentReference> parse_alias_owner(std::string_view alias_name) {
   const size_t offset = alias_name.rfind(kAliasSeparator);
   if (offset == std::string_view::npos ||
-      !is_internal_suffix(alias_name.substr(offset + kAliasSeparator.size())))
+      !is_internal_suffix(alias_name.substr(offset + kAliasSeparator.size()),
+                          alias_name.size() == kMaxNameBytes))
     return make_error(ErrorCode::kInvalidArgument, "{} is not the name of an alias", alias_name);
   return parse_content_reference(
       fmt::format("{}@{}", alias_name.substr(0, offset),

@@ -37,6 +37,10 @@ bool has_name_prefix(std::string_view name, std::string_view prefix);
 /// Returns NAME/.rankcast/CONTENT_ID, under which a version keeps the earlier contents that it refers to.
 std::string get_alias_prefix(std::string_view name, const ContentId& content_id);
 
+/// Returns `prefix` and the hexadecimal `digest`, which form an internal name. It drops the digits beyond
+/// kMaxNameBytes. The result is an invalid name if fewer than 8 digits fit.
+std::string append_name_digest(std::string_view prefix, ByteSpan digest);
+
 /// Returns the version that has the alias, rollback delta or waypoint record `alias_name`. Fails for a name
 /// of any other form, which an earlier release can have published with the component .rankcast.
 Result<ContentReference> parse_alias_owner(std::string_view alias_name);

@@ -36,7 +36,9 @@ std::map<std::string, Bytes> make_waypoint_records(const PublisherContext& conte
   for (const auto& [base, fingerprint] : lineage.bases) {
     bases.push_back(base);
     reached_ids.insert(base.pack.content->content_id);
-    if (base.pack.content->format != ContentFormat::kTree) add_record(locate_successor_marker(base.pack), {});
+    // Anyone can derive the name of the marker.
+    if (base.pack.content->format != ContentFormat::kTree && !version.is_embargoed())
+      add_record(locate_successor_marker(base.pack), {});
     // Anyone can guess the fingerprint of a version that mostly adds files, and the record reveals those.
     if (fingerprint && !version.is_embargoed())
       add_record(locate_fingerprint_record(base.pack, *fingerprint),

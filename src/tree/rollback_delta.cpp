@@ -2,10 +2,12 @@
 
 namespace rankcast {
 
-std::string get_rollback_name(const ContentReference& base, const VersionIdentity& version) {
+std::string get_rollback_name(const ContentReference& base, const VersionIdentity& version,
+                              std::string_view component_prefix) {
   const Digest digest = compute_hmac(version.digest, as_byte_span("rankcast rollback name"));
-  return fmt::format("{}/{}", get_alias_prefix(base.name, *base.content_id),
-                     format_hex(ByteSpan(digest).first(kShortHashBytes)));
+  return append_name_digest(
+      fmt::format("{}/{}", get_alias_prefix(base.name, *base.content_id), component_prefix),
+      ByteSpan(digest).first(kShortHashBytes));
 }
 
 ReleaseKey derive_rollback_key(const Pack& base, const VersionIdentity& version) {

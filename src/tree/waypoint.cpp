@@ -12,23 +12,22 @@ std::string get_record_name(const Pack& target, std::string_view component) {
   return fmt::format("{}/{}", get_alias_prefix(target.content->name, target.content->content_id), component);
 }
 
-RecordLocation locate_private_record(const Pack& target, std::string_view kind,
+RecordLocation locate_private_record(const Pack& target, std::string_view component_prefix,
                                      const VersionIdentity& source) {
-  const std::string name = get_rollback_name(get_reference(*target.content), source);
-  return {get_record_name(target, fmt::format("{}-{}", kind, name.substr(name.rfind('/') + 1))),
+  return {get_rollback_name(get_reference(*target.content), source, component_prefix),
           derive_rollback_key(target, source)};
 }
 
 }  // namespace
 
 RecordLocation locate_route_record(const Pack& target, const VersionIdentity& source) {
-  return locate_private_record(target, "route", source);
+  return locate_private_record(target, "route-", source);
 }
 
 RecordLocation locate_bases_record(const Pack& target) { return {get_record_name(target, "bases")}; }
 
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint) {
-  return locate_private_record(target, "files", fingerprint);
+  return locate_private_record(target, "files-", fingerprint);
 }
 
 RecordLocation locate_successor_marker(const Pack& target) {

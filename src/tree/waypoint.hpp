@@ -28,7 +28,8 @@ RecordLocation locate_bases_record(const Pack& target);
 /// The record has the successor of `target` whose installation has `fingerprint`.
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint);
 
-/// The record is empty. It shows that the plain file `target` has rollback deltas.
+/// The record is empty. Consoles of release 968c958 look for a rollback delta to the plain file `target` only
+/// if it exists.
 RecordLocation locate_successor_marker(const Pack& target);
 bool is_successor_marker(std::string_view internal_name);
 

@@ -58,6 +58,12 @@ void DeltaPlanner::try_own_deltas() {
   const auto evaluate = [=, this] {
     installation_bytes_ = estimate_installation_bytes(*remote_);
     evaluate_inputs({});
+    // A segment without sources applies to any file, and can precede the smaller one of the installed base.
+    if (const auto& deltas = remote_->get_plan().deltas;
+        remote_->get_index().file_hash && deltas.size() > 1 && !local_pieces_.is_empty()) {
+      for (const BaseDelta& delta : deltas)
+        evaluate_inputs({{&remote_->get_pack(), &remote_->get_index(), delta.range}});
+    }
     *needs_identity =
         !remote_->get_index().file_hash || !schedule_.open_ranges.empty() || has_preloaded_ancestor(*remote_);
   };

@@ -45,8 +45,8 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
   });
 }
 
-// The marker spares all other plain files the hashing of their output. A refusal passes through a task, which
-// supplies its time.
+// It always hashes the output, because a successor under embargo has no marker. A refusal passes through a
+// task, which supplies its time.
 void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path,
                                       TimePoint now, std::shared_ptr<const Manifest> manifest,
                                       FetchOutputListener& listener,
@@ -60,12 +60,8 @@ void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesy
         ? tree_->fetch_plain_index(*installed, finish_search)
         : finish_search(false);
   };
-  const auto identify_output = [=, this, &file_system](const std::shared_ptr<const Manifest>& marker) {
-    marker ? identify_installed_version(tasks_, *tree_, file_system, output_path, find_delta)
-           : finish_search(false);
-  };
-  open_tree(now, std::move(manifest), listener, [this, identify_output] {
-    tree_->get_rollback().look_up_content(locate_successor_marker(tree_->get_pack()).name, identify_output);
+  open_tree(now, std::move(manifest), listener, [=, this, &file_system] {
+    identify_installed_version(tasks_, *tree_, file_system, output_path, find_delta);
   });
 }
 

@@ -41,6 +41,19 @@ TEST(Name, OnlyTheInternalFormsHaveAnOwner) {
     EXPECT_FALSE(parse_alias_owner(prefix + suffix)) << suffix;
 }
 
+TEST(Name, DigestIsTruncatedOnlyAtTheSizeLimit) {
+  const Bytes digest(16, 0xAB);
+  for (const size_t size_bytes : {7, 404, 405, 428, 429}) {
+    const ContentReference owner{std::string(size_bytes, 'n').replace(0, 1, 1, '/'), ContentId{{7}}};
+    const std::string name =
+        append_name_digest(get_alias_prefix(owner.name, *owner.content_id) + "/", digest);
+    EXPECT_EQ(name.ends_with(format_hex(digest)), size_bytes <= 404) << size_bytes;
+    EXPECT_EQ(validate_name(name).has_value(), size_bytes <= 428) << size_bytes;
+    EXPECT_EQ(parse_alias_owner(name) == owner, size_bytes <= 428) << size_bytes;
+    EXPECT_FALSE(parse_alias_owner(name.substr(0, std::min(name.size(), kMaxNameBytes) - 1))) << size_bytes;
+  }
+}
+
 TEST(Name, EnforcesTheSizeLimit) {
   std::string name(kMaxNameBytes, 'a');
   name[0] = '/';

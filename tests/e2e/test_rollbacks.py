@@ -239,6 +239,29 @@ def test_fix_of_a_cancelled_build_with_other_paths_has_deltas_from_and_to_the_pu
     assert studio.install_version(first) < MAX_DELTA_BYTES
 
 
+def test_rollback_to_a_plain_file_from_a_version_that_was_under_embargo_needs_only_a_delta(studio):
+    [first] = publish_history(studio, "plain", 1)
+    second = derive_version(studio, first, "/game/1", "--embargo")
+    studio.change_name("release", second.name)
+    studio.install_version(second)
+    assert studio.install_version(first) < MAX_DELTA_BYTES
+
+
+@pytest.mark.parametrize("kind", ["directory", "plain"])
+def test_versions_with_long_names_have_rollback_deltas_that_go_with_them(studio, kind):
+    names = [f"/game/{'n' * 200}/{'n' * 213}/{number}" for number in range(3)]
+    assert len(names[0]) == 422
+    versions = [write_version(studio, names[0], os.urandom(6_000_000), kind == "directory")]
+    publish_version(studio, versions[0])
+    for name in names[1:]:
+        versions.append(derive_version(studio, versions[-1], name))
+    studio.install_version(versions[2])
+    assert studio.install_version(versions[0]) < MAX_DELTA_BYTES
+    for version in versions:
+        studio.change_name("unpublish", version.name)
+    wait_until(lambda: count_stored_contents(studio) == 0, "an empty store")
+
+
 def install_by_channel(studio, version):
     studio.change_name("channel", "set", "/game/live", version.name)
     return studio.install_version(Content("/game/live", version.path))

@@ -36,6 +36,23 @@ class DeltaChainTest : public TreeFixture, public testing::WithParamInterface<bo
 
   uint64_t install_index(size_t index) { return expect_installation(versions[index], snapshots[index]); }
 
+  /// Installs version 0, and preloads version 1, which adds 2 MB. Returns the downloaded bytes.
+  uint64_t preload_embargoed_build() {
+    publish_versions(1);
+    install_index(0);
+    data += make_random_text(2'000'000, 2);
+    publish_versions(1, true);
+    const uint64_t preloaded_bytes = preload_version(hide_key(versions[1])).value();
+    EXPECT_GT(preloaded_bytes, 2'000'000);
+    return preloaded_bytes;
+  }
+
+  [[nodiscard]] Snapshot make_fixed_snapshot() const {
+    Snapshot snapshot = snapshots[1];
+    snapshot.rbegin()->second.bytes.insert(2'000'000, "fix");
+    return snapshot;
+  }
+
   Random random{7};
   std::string data = make_random_text(4'000'000, 1);
   std::vector<Snapshot> snapshots;
@@ -101,24 +118,46 @@ TEST_P(DeltaChainTest, PreloadOfARollbackLeavesNothingToDownload) {
   EXPECT_EQ(install_index(0), 0);
 }
 
-TEST_P(DeltaChainTest, FixedBuildReusesThePreloadOfItsWithdrawnBaseUnlessItChangesAFile) {
-  publish_versions(1);
-  install_index(0);
-  data += make_random_text(2'000'000, 2);
-  publish_versions(1, true);
-  EXPECT_GT(preload_version(hide_key(versions[1])).value(), 2'000'000);
-  Snapshot extended_snapshot = snapshots[1];
-  if (GetParam()) extended_snapshot["added"] = {EntryType::kFile, "fix"};
-  const Version extended = publish_tree(extended_snapshot, {versions[0], hide_key(versions[1])}, make_key(8));
+TEST_P(DeltaChainTest, FixedBuildWithUnchangedFilesReusesThePreloadOfItsWithdrawnBase) {
+  preload_embargoed_build();
   Snapshot fixed_snapshot = snapshots[1];
-  fixed_snapshot.rbegin()->second.bytes.insert(2'000'000, "fix");
+  if (GetParam()) fixed_snapshot["added"] = {EntryType::kFile, "fix"};
   const Version fixed = publish_tree(fixed_snapshot, {versions[0], hide_key(versions[1])}, make_key(9));
   unpublish_version(versions[1]);
-  EXPECT_LT(preload_version(hide_key(extended)).value(), 2 * kGenerationBytes);
-  EXPECT_EQ(expect_installation(extended, extended_snapshot), 0);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2 * kGenerationBytes);
+  EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
+}
 
-  install_index(0);
-  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2'000'000 + (2 * kGenerationBytes));
+TEST_P(DeltaChainTest, FixedBuildWithAChangedFileReusesThePreloadOfItsReleasedAndWithdrawnBase) {
+  preload_embargoed_build();
+  const Snapshot fixed_snapshot = make_fixed_snapshot();
+  const Version fixed = publish_tree(fixed_snapshot, {versions[0], versions[1]}, make_key(9));
+  unpublish_version(versions[1]);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2 * kGenerationBytes);
+  EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
+}
+
+// One key encrypts all of the earlier preload, so its reuse would reveal the file that the fix replaces.
+TEST_P(DeltaChainTest, FixedBuildWithAChangedFileReplacesThePreloadOfItsCancelledBase) {
+  const uint64_t preloaded_bytes = preload_embargoed_build();
+  const uint64_t used_bytes = disk.get_used_bytes();
+  const Snapshot fixed_snapshot = make_fixed_snapshot();
+  const Version fixed = publish_tree(fixed_snapshot, {versions[0], hide_key(versions[1])}, make_key(9));
+  unpublish_version(versions[1]);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(),
+            std::min<uint64_t>(preloaded_bytes + kGenerationBytes, 2'000'000 + (2 * kGenerationBytes)));
+  EXPECT_LT(disk.get_used_bytes(), used_bytes + kGenerationBytes);
+  EXPECT_EQ(read_snapshot(disk), snapshots[0]);
+  EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
+}
+
+TEST_P(DeltaChainTest, FixedBuildWithAChangedFileHasASmallDeltaFromABaseThatIsReleasedAfterItsPublish) {
+  preload_embargoed_build();
+  const Snapshot fixed_snapshot = make_fixed_snapshot();
+  const Version fixed = publish_tree(fixed_snapshot, {versions[0], hide_key(versions[1])}, make_key(9));
+  EXPECT_EQ(install_index(1), 0);
+  unpublish_version(versions[1]);
+  EXPECT_LT(preload_version(hide_key(fixed)).value(), 2 * kGenerationBytes);
   EXPECT_EQ(expect_installation(fixed, fixed_snapshot), 0);
 }
 
