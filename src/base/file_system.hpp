@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string_view>
 
 #include "base/bytes.hpp"
@@ -120,6 +121,14 @@ class FileSystem {
   using Operation = std::function<Result<>()>;
 
   virtual ~FileSystem() = default;
+
+  /// Returns a file system that opens, creates, renames and removes entries in the subdirectories of `root`
+  /// without following a link to their directories, except `followed_links`, which are relative to `root`.
+  /// This one must outlive it. The default implementation returns this one.
+  virtual std::shared_ptr<FileSystem> confine_changes(
+      const std::filesystem::path& /*root*/, const std::set<std::string, std::less<>>& /*followed_links*/) {
+    return {std::shared_ptr<FileSystem>(), this};
+  }
 
   virtual Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) = 0;
 

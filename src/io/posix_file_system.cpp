@@ -245,15 +245,30 @@ class PosixFile final : public File {
   std::atomic<bool> is_direct_ = false;
 };
 
-Result<std::shared_ptr<File>> open_posix_file(const Path& path, OpenMode mode, SyncSupport sync_support,
-                                              int extra_flags, mode_t permissions) {
+/// Returns the result of `system_call` for the two paths.
+template <class SystemCall>
+int invoke_move_call(const PathPinner& pinner, const Path& source, const Path& destination,
+                     const SystemCall& system_call) {
+  return pinner.pin_path(source).invoke_call([&](const char* source_path) {
+    return pinner.pin_path(destination).invoke_call(std::bind_front(system_call, source_path));
+  });
+}
+
+int rename_exclusively(const char* source, const char* destination) {
+  return ::renameat2(AT_FDCWD, source, AT_FDCWD, destination, RENAME_NOREPLACE);
+}
+
+Result<std::shared_ptr<File>> open_posix_file(const PathPinner& pinner, const Path& path, OpenMode mode,
+                                              SyncSupport sync_support, int extra_flags, mode_t permissions) {
   const int flags = O_CLOEXEC | extra_flags | (is_read_only(mode) ? O_RDONLY : O_RDWR) |
                     (mode == OpenMode::kReadWriteOrCreate ? O_CREAT : 0);
   // O_NONBLOCK keeps open() from waiting for the other end of a FIFO. On a regular file it fails with
   // EWOULDBLOCK if another process has a lease, as file servers do. A blocking call waits for its release.
-  FileDescriptor descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_NONBLOCK, permissions)));
-  if (!descriptor.is_valid() && errno == EWOULDBLOCK)
-    descriptor = FileDescriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags, permissions)));
+  FileDescriptor descriptor(pinner.pin_path(path).invoke_call([&](const char* pinned_path) {
+    const int result = TEMP_FAILURE_RETRY(::open(pinned_path, flags | O_NONBLOCK, permissions));
+    if (result >= 0 || errno != EWOULDBLOCK) return result;
+    return static_cast<int>(TEMP_FAILURE_RETRY(::open(pinned_path, flags, permissions)));
+  }));
   if (!descriptor.is_valid()) return make_file_error("open", path);
   if (mode == OpenMode::kRead) evict_fuse_pages(descriptor.get());
   auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
@@ -263,8 +278,15 @@ Result<std::shared_ptr<File>> open_posix_file(const Path& path, OpenMode mode, S
 
 }  // namespace
 
+std::shared_ptr<FileSystem> PosixFileSystem::confine_changes(
+    const Path& root, const std::set<std::string, std::less<>>& followed_links) {
+  auto file_system = std::make_shared<PosixFileSystem>(sync_support_);
+  file_system->pinner_ = PathPinner(root, followed_links);
+  return file_system;
+}
+
 Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenMode mode) {
-  return open_posix_file(path, mode, sync_support_, 0, DEFFILEMODE);
+  return open_posix_file(pinner_, path, mode, sync_support_, 0, DEFFILEMODE);
 }
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path& path, OpenMode mode,
@@ -273,7 +295,7 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path&
   const mode_t permissions = ::stat(destination.c_str(), &status) == 0
                                  ? (status.st_mode & S_IXUSR) | S_IRUSR | S_IWUSR
                                  : DEFFILEMODE;
-  return open_posix_file(path, mode, sync_support_, O_NOFOLLOW, permissions);
+  return open_posix_file(pinner_, path, mode, sync_support_, O_NOFOLLOW, permissions);
 }
 
 Result<std::string> PosixFileSystem::read_text_file(const Path& path) {
@@ -312,7 +334,8 @@ Result<std::string> PosixFileSystem::read_link(const Path& path) {
 }
 
 Result<> PosixFileSystem::create_link(const Path& path, const std::string& target) {
-  return check_system_call(::symlink(target.c_str(), path.c_str()), "create the link", path);
+  return check_system_call(pinner_.pin_path(path).invoke_call(std::bind_front(::symlink, target.c_str())),
+                           "create the link", path);
 }
 
 bool PosixFileSystem::is_mount_point(const Path& path) {
@@ -380,42 +403,47 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& pat
 
 Result<> PosixFileSystem::create_directories(const Path& path) {
   // Unlike stat(), mkdir() ignores the kernel's stale entry for another spelling of a removed path.
-  if (::mkdir(path.c_str(), ACCESSPERMS) == 0) return {};
+  const PinnedPath pinned = pinner_.pin_path(path);
+  if (pinned.error_number == ENOENT && get_link_status(path.parent_path()) == std::nullopt)
+    return create_directories(path.parent_path()).and_then([&] { return create_directories(path); });
+  if (pinned.error_number != 0) return make_file_error("create directory", path, pinned.error_number);
+  if (::mkdir(pinned.path.c_str(), ACCESSPERMS) == 0) return {};
   std::error_code error;
-  std::filesystem::create_directories(get_directory_path(path), error);
+  std::filesystem::create_directories(get_directory_path(pinned.path), error);
   if (error) return make_file_error("create directory", path, error.value());
   return {};
 }
 
 Result<> PosixFileSystem::rename_file(const Path& source, const Path& destination) {
   const std::string operation = fmt::format("rename {} to", source.native());
-  return check_system_call(::rename(source.c_str(), destination.c_str()), operation, destination);
+  return check_system_call(invoke_move_call(pinner_, source, destination, ::rename), operation, destination);
 }
 
 Result<bool> PosixFileSystem::rename_without_replacing(const Path& source, const Path& destination) {
-  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
-    return true;
+  if (invoke_move_call(pinner_, source, destination, rename_exclusively) == 0) return true;
   // NFS and many FUSE file systems refuse the flag, and EEXIST can come from a stale cache. Any other error
   // recurs.
   return FileSystem::rename_without_replacing(source, destination);
 }
 
 Result<bool> PosixFileSystem::move_private_entry(const Path& source, const Path& destination) {
-  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
-    return true;
+  if (invoke_move_call(pinner_, source, destination, rename_exclusively) == 0) return true;
   // link() never replaces an entry. It fails on FAT and exFAT, which have no hard links.
-  if (::link(source.c_str(), destination.c_str()) == 0) return remove_file(source).map([] { return true; });
+  if (invoke_move_call(pinner_, source, destination, ::link) == 0)
+    return remove_file(source).map([] { return true; });
   return FileSystem::rename_without_replacing(source, destination);
 }
 
 Result<> PosixFileSystem::remove_empty_directory(const Path& path) {
   constexpr std::array kIgnoredErrors{ENOENT, ENOTDIR, ENOTEMPTY, EEXIST, EBUSY};
-  if (::rmdir(path.c_str()) == 0 || std::ranges::count(kIgnoredErrors, errno) > 0) return {};
+  if (pinner_.pin_path(path).invoke_call(::rmdir) == 0 || std::ranges::count(kIgnoredErrors, errno) > 0)
+    return {};
   return make_file_error("remove", path);
 }
 
 Result<> PosixFileSystem::remove_file(const Path& path) {
-  if (::remove(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+  if (pinner_.pin_path(path).invoke_call(::remove) != 0 && errno != ENOENT)
+    return make_file_error("remove", path);
   return {};
 }
 

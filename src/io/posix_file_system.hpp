@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/file_system.hpp"
+#include "io/path_pinner.hpp"
 
 namespace rankcast {
 
@@ -13,6 +14,8 @@ class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(SyncSupport sync_support = SyncSupport::kRequired) : sync_support_(sync_support) {}
 
+  std::shared_ptr<FileSystem> confine_changes(
+      const std::filesystem::path& root, const std::set<std::string, std::less<>>& followed_links) override;
   Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, OpenMode mode) override;
   Result<std::shared_ptr<File>> open_replacement_file(const std::filesystem::path& path, OpenMode mode,
                                                       const std::filesystem::path& destination) override;
@@ -49,6 +52,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   SyncSupport sync_support_;
+  PathPinner pinner_;
 };
 
 /// Reads a whole file or pipe, such as a key or a configuration file. Fails above `max_size_bytes`.

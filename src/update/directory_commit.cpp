@@ -22,7 +22,8 @@ DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& 
       index_(&index),
       plan_(&plan),
       log_(*file_system_, state.get_path()),
-      editor_(*file_system_, locations, index.files, plan) {}
+      editor_(file_system_->confine_changes(state.get_output_path(), plan.root.relocated_directories),
+              locations, index.files, plan) {}
 
 Result<> DirectoryCommit::commit_plan() {
   RANKCAST_RETURN_IF_ERROR(adopt_new_output());

@@ -43,6 +43,7 @@ class DirectoryInstallation final : public Installation {
     auto root = *exists ? find_local_root(*file_system_, output_path_, products_, index)
                         : LocalRoot{provisional_root};
     RANKCAST_RETURN_IF_ERROR(root);
+    confined_file_system_ = file_system_->confine_changes(output_path_, root->relocated_directories);
     plan_ = {.name = name,
              .product_keys = products_.keys,
              .is_first_installation = !*exists,
@@ -60,19 +61,20 @@ class DirectoryInstallation final : public Installation {
       products_.similar_product = "";
     similar_product_ = std::exchange(products_, {}).similar_product;
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
-    RANKCAST_RETURN_IF_ERROR(choose_locations(*file_system_, *locations_, files, plan_));
+    RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));
     RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
     auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
     RANKCAST_RETURN_IF_ERROR(check_volume_space(
         *file_system_,
         count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges).get_volumes()));
-    RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*file_system_, *locations_, files, plan_));
+    RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*confined_file_system_, *locations_, files, plan_));
     return staged_ranges;
   }
 
   Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) override {
-    return file_system_->open_replacement_file(get_staged_path(entry), OpenMode::kReadWriteOrCreate, {});
+    return confined_file_system_->open_replacement_file(get_staged_path(entry), OpenMode::kReadWriteOrCreate,
+                                                        {});
   }
 
   Result<> sync_partial_files(std::span<const TreeEntry* const> entries) override {
@@ -91,7 +93,8 @@ class DirectoryInstallation final : public Installation {
   Result<> seal_staged_files() override {
     for (const TreeEntry& entry : index_->files.get_entries()) {
       if (entry.type == EntryType::kLink && is_staged(entry))
-        RANKCAST_RETURN_IF_ERROR(file_system_->create_link(get_staged_path(entry), entry.link_target));
+        RANKCAST_RETURN_IF_ERROR(
+            confined_file_system_->create_link(get_staged_path(entry), entry.link_target));
     }
     for (const TreeEntry* entry : list_staged_files()) {
       EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(*entry)];
@@ -305,6 +308,7 @@ class DirectoryInstallation final : public Installation {
   }
 
   FileSystem* file_system_;
+  std::shared_ptr<FileSystem> confined_file_system_;  ///< For the temporary entries in the output.
   std::filesystem::path output_path_;
   std::string requested_name_;
   bool defers_commit_;

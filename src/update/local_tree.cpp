@@ -144,7 +144,8 @@ void LocalTree::detect_fixed_modes() {
     const std::filesystem::path directory = root_.path / entry.directory;
     const auto [has_modes, is_new] = has_modes_by_device.try_emplace(get_device(*file_system_, directory));
     if (is_new) {
-      has_modes->second = probe_volume_modes(*file_system_, root_.path, directory)
+      const auto file_system = file_system_->confine_changes(root_.path, root_.relocated_directories);
+      has_modes->second = probe_volume_modes(*file_system, root_.path, directory)
                               .value_or(!file_system_->get_volume_traits(directory).may_lack_modes);
     }
     local.has_fixed_mode = !has_modes->second;

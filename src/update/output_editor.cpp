@@ -199,7 +199,7 @@ Result<> OutputEditor::move_to_backup(Removal& removal) {
       if (!*is_duplicate) return {};
       RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(backup_path));
     } else {
-      RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(backup_path, removal.path));
+      RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(*file_system_, backup_path, removal.path));
     }
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(backup_path.parent_path()));
   }
@@ -238,7 +238,7 @@ Result<> OutputEditor::delete_backup(Removal& removal) {
     return {};
   }
   // The version is complete in any case, and the next sweep of the location tries again.
-  std::ignore = locations_->displace_entry(backup_path, removal.path);
+  std::ignore = locations_->displace_entry(*file_system_, backup_path, removal.path);
   return {};
 }
 
@@ -249,7 +249,7 @@ void OutputEditor::delete_checked_backups() {
   const std::vector<Result<>> results = file_system_->remove_files(paths);
   for (size_t index = 0; index < paths.size(); ++index) {
     if (!results[index])
-      std::ignore = locations_->displace_entry(paths[index], deletable_backups_[index]->path);
+      std::ignore = locations_->displace_entry(*file_system_, paths[index], deletable_backups_[index]->path);
   }
   deletable_backups_.clear();
 }
@@ -313,7 +313,7 @@ Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_
         check_entry_content(*file_system_, checked_path, **status, get_listed_content(*files_, entry),
                             entry_plan.verified_times, TimeComparison::kModificationTime);
     RANKCAST_RETURN_IF_ERROR(is_published);
-    if (!*is_published) return locations_->displace_entry(checked_path, path);
+    if (!*is_published) return locations_->displace_entry(*file_system_, checked_path, path);
     // A rename has no effect if an interrupted move has left the file under both names.
     if ((*status)->link_count > 1)
       RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(location.get_path(staged_name)));
@@ -368,7 +368,7 @@ Result<> OutputEditor::create_directory(std::string_view path) {
 
 Result<> OutputEditor::displace_occupant(std::string_view path) {
   const std::filesystem::path source = plan_->root.path / path;
-  RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(source, path));
+  RANKCAST_RETURN_IF_ERROR(locations_->displace_entry(*file_system_, source, path));
   // The next entry at this path must not become durable first.
   return file_system_->sync_directory(source.parent_path());
 }

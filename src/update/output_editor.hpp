@@ -9,9 +9,10 @@ namespace rankcast {
 
 class OutputEditor {
  public:
-  /// The arguments must outlive the object.
-  OutputEditor(FileSystem& file_system, StagingLocations& locations, const FileTable& files, CommitPlan& plan)
-      : file_system_(&file_system), locations_(&locations), files_(&files), plan_(&plan) {}
+  /// `file_system` is confined to the output. The other arguments must outlive the object.
+  OutputEditor(std::shared_ptr<FileSystem> file_system, StagingLocations& locations, const FileTable& files,
+               CommitPlan& plan)
+      : file_system_(std::move(file_system)), locations_(&locations), files_(&files), plan_(&plan) {}
 
   /// For CommitPhase::kRemoving and CommitPhase::kRestoring.
   Result<> move_entries_to_backups();
@@ -66,7 +67,7 @@ class OutputEditor {
   Result<> set_entry_mode(const std::string& path, bool is_executable);
   [[nodiscard]] std::filesystem::path get_backup_path(const Removal& removal) const;
 
-  FileSystem* file_system_;
+  std::shared_ptr<FileSystem> file_system_;
   StagingLocations* locations_;
   const FileTable* files_;
   CommitPlan* plan_;

@@ -78,7 +78,8 @@ Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
 }
 
 Result<> StagingLocations::sweep_location(const StagingLocation& location, const NameFilter& is_used) {
-  FileSystem& file_system = state_->get_file_system();
+  const auto confined_file_system = state_->get_file_system().confine_changes(location.directory, {});
+  FileSystem& file_system = *confined_file_system;
   if (!file_system.get_status(location.directory).value_or(std::nullopt).value_or(FileStatus()).is_directory)
     return {};
   const auto names = file_system.list_directory(location.directory);
@@ -88,7 +89,7 @@ Result<> StagingLocations::sweep_location(const StagingLocation& location, const
     const std::string_view name = entry_name.substr(location.name_prefix.size());
     if (!location.name_prefix.empty() && !is_temporary_name(name)) continue;
     if (name.starts_with(kBackupPrefix)) {
-      RANKCAST_RETURN_IF_ERROR(displace_entry(location.get_path(name), name));
+      RANKCAST_RETURN_IF_ERROR(displace_entry(file_system, location.get_path(name), name));
       // The removal of the directory must not become durable first.
       RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(location.directory));
     } else if (!is_used || !is_used(location, name)) {
@@ -132,7 +133,7 @@ void StagingLocations::restrict_access(const std::filesystem::path& directory, s
     state_->get_file_system().restrict_directory_access(directory, state_->get_output_path() / path);
 }
 
-Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& source,
+Result<> StagingLocations::rename_to_unused_path(FileSystem& file_system, const std::filesystem::path& source,
                                                  const std::filesystem::path& stem,
                                                  std::string_view separator) {
   for (size_t number = 1;; ++number) {
@@ -141,7 +142,7 @@ Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& so
     log_displacement(*state_, path,
                      displaced_paths_.size() < kDisplacementsPerSync ||
                          displaced_paths_.size() % kDisplacementsPerSync == 0);
-    const Result<bool> is_renamed = state_->get_file_system().rename_without_replacing(source, path);
+    const Result<bool> is_renamed = file_system.rename_without_replacing(source, path);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (!*is_renamed) continue;
     displaced_paths_.push_back(path.string());
@@ -149,10 +150,11 @@ Result<> StagingLocations::rename_to_unused_path(const std::filesystem::path& so
   }
 }
 
-Result<> StagingLocations::displace_entry(const std::filesystem::path& source, std::string_view path) {
+Result<> StagingLocations::displace_entry(FileSystem& file_system, const std::filesystem::path& source,
+                                          std::string_view path) {
   const std::filesystem::path stem = state_->get_path() / "displaced" / path;
   if (create_displaced_directory(get_parent_path(path)).and_then([&] {
-        return rename_to_unused_path(source, stem, ".");
+        return rename_to_unused_path(file_system, source, stem, ".");
       }))
     return {};
   // The entry is on another volume or cannot leave its directory, or another user has created `displaced`.
@@ -161,7 +163,7 @@ Result<> StagingLocations::displace_entry(const std::filesystem::path& source, s
     directory = state_->get_path();
     restrict_access(directory, path);
   }
-  return rename_to_unused_path(source, directory / stem.filename(), ".rankcast-displaced-");
+  return rename_to_unused_path(file_system, source, directory / stem.filename(), ".rankcast-displaced-");
 }
 
 }  // namespace rankcast

@@ -59,8 +59,10 @@ class StagingLocations {
   /// Also removes the provisional root, the staging and backup directories, and the list.
   Result<> remove_all_entries();
 
-  /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes.
-  Result<> displace_entry(const std::filesystem::path& source, std::string_view path);
+  /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes. The rename
+  /// uses `file_system`, which can be confined.
+  Result<> displace_entry(FileSystem& file_system, const std::filesystem::path& source,
+                          std::string_view path);
 
   /// Prepares `directory` for the entry at `path` in the output, whose ancestors can exclude other users.
   void restrict_access(const std::filesystem::path& directory, std::string_view path) const;
@@ -74,8 +76,8 @@ class StagingLocations {
   Result<> sweep_location(const StagingLocation& location, const NameFilter& is_used);
   /// Creates the durable counterpart of the output's `directory`, with no more access than that has.
   Result<> create_displaced_directory(std::string_view directory);
-  Result<> rename_to_unused_path(const std::filesystem::path& source, const std::filesystem::path& stem,
-                                 std::string_view separator);
+  Result<> rename_to_unused_path(FileSystem& file_system, const std::filesystem::path& source,
+                                 const std::filesystem::path& stem, std::string_view separator);
 
   const StateDirectory* state_;
   std::vector<std::string> displaced_paths_;

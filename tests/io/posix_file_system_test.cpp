@@ -35,6 +35,34 @@ TEST_F(PosixFileSystemTest, ReadsAndWritesPast4GiB) {
   EXPECT_EQ(file_system.get_status(path).value(), file->get_status().value());
 }
 
+TEST_F(PosixFileSystemTest, ConfinedChangesFollowOnlyTheListedLinks) {
+  const std::filesystem::path root = directory.get_path() / "root";
+  const std::filesystem::path target = directory.get_path() / "target";
+  ASSERT_TRUE(file_system.create_directories(root / "data") &&
+              file_system.create_directories(target / "empty"));
+  for (const char* name : {"data/moved", "data/swapped"})
+    ASSERT_TRUE(file_system.create_link(root / name, target));
+  for (const auto& file_path : {root / "data/file", target / "file"})
+    ASSERT_TRUE(file_system.open_file(file_path, OpenMode::kReadWriteOrCreate));
+  const auto confined = file_system.confine_changes(root, {"data/moved"});
+
+  const std::filesystem::path swapped = root / "data/swapped";
+  EXPECT_FALSE(confined->open_replacement_file(swapped / "new", OpenMode::kReadWriteOrCreate, {}));
+  EXPECT_FALSE(confined->create_link(swapped / "new", "file"));
+  EXPECT_FALSE(confined->create_directories(swapped / "new/new"));
+  EXPECT_FALSE(confined->rename_file(swapped / "file", root / "new"));
+  EXPECT_FALSE(confined->rename_without_replacing(root / "data/file", swapped / "new"));
+  EXPECT_FALSE(confined->move_private_entry(root / "data/file", swapped / "new"));
+  EXPECT_THAT(confined->remove_file(swapped / "file").error().message, HasSubstr("data/swapped/file"));
+  EXPECT_TRUE(confined->remove_empty_directory(swapped / "empty"));
+  EXPECT_THAT(file_system.list_directory(target).value(), ElementsAre("empty", "file"));
+
+  EXPECT_TRUE(confined->remove_file(root / "missing/file"));
+  ASSERT_TRUE(confined->create_directories(root / "data/moved/new/new"));
+  EXPECT_EQ(confined->move_private_entry(root / "data/file", root / "data/moved/new/new/file"), true);
+  EXPECT_THAT(file_system.list_directory(target / "new/new").value(), ElementsAre("file"));
+}
+
 TEST_F(PosixFileSystemTest, DirectReadReturnsUnsyncedWritesOfAnotherHandle) {
   const std::shared_ptr<File> writer = file_system.open_file(path, OpenMode::kReadWriteOrCreate).value();
   const std::shared_ptr<File> reader = file_system.open_file(path, OpenMode::kRead).value();
