@@ -1,0 +1,72 @@
+# Review of changed tests
+
+A model that wrote none of the changes reviewed every removed or changed line of an existing test since `968c958`, and the earlier changes that
+[the promise check](promise-check.md#review-of-changed-tests) had called weaker.
+
+    git diff 968c958 --diff-filter=MD -- tests
+
+## Changes since 968c958
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RemovalTest.FullOriginThatHasMissed...`, `test_restored_store_does_not_vote...` | The restarted origin caught up before another one stopped | Weaker. Both have their original order again |
+| `RemovalTest.FailedPublishCannotTakeEffect...` | It became a test with four origins and no restart of all | Weaker. The original is back beside it |
+| `ScheduledSwitchTest.OneHolderSwitches...AfterAPowerLoss` | The holder caught up before the other one stopped | Weaker. See below |
+| `tests/promises/reachability.py` | It demanded no progress from restarted origins | Weaker, and already undone in `1a99000` |
+| `RemovalTest::has_payload`, `AliasTest.UnpublishDuringAReplicationNarrowsIt` | They subtract the larger spare files | As strict: half of the payload counts as present, and the replication stops after the same generation |
+| `history_faults.cpp` | Snapshots at every origin count, and beside other losses | Stricter: every earlier fault is still allowed |
+| `ChannelTest.LaterRunRefusesTheOlderRecord...` | Two state files instead of one | As strict: the count is exact, and the first record is kept on purpose |
+| `test_installation.py` | It also kills each `unlink`, and expects no displaced file | Stricter |
+| `test_cluster.py`, and `deployment.py` and `name_faults.py` of the promise check | `publisher.pub` also has the network's key | As strict. The check's clients now require proofs, so only `FalseDenialTest` and the fault cases cover denials without that key |
+| `publish_test.cpp`, `router_network.cpp`, `peer_resolver_test.cpp`, `test_stored_releases.py`, `test_stored_installations.py` | Extracted helpers, a new parameter | The same inputs and assertions |
+
+The first four rows had one cause. The fix for undetected snapshots first made every restarted origin wait for more neighbors, and the tests were changed to match.
+The witness then removed that wait for a restart without a reboot, but the simulated origins had no witness. `OriginCluster::enable_witnesses()` gives them one.
+
+One original cannot pass: an origin of three that loses *power* while another is down looks like a snapshot, and does not vote. That is the
+[documented cost](../docs/name-history.md#catching-up) of the fix. Three tests replace it: the original order with a restart, the power loss with a catch-up, and
+the original order with the power loss, after which the only remaining copy of the switch must take effect once the other origin is replaced.
+
+## Seeded tests
+
+Most `SEEDED_TEST`s had no fatal assertion. Now every seed must show:
+
+| Suites | For every seed |
+|---|---|
+| Endgame | The content is complete within twice the expected time |
+| Window, endpoint selection, next fetch | The fetch has not failed, has half of the ideal rate, and respects its limits. A failover takes under 1 s |
+| Link behavior | The utilization exceeds 0.5 / 0.9 in each measurement, and neither of two flows falls below a tenth |
+| Contention | The slowest face, and CUBIC, keep half of their goal |
+| TCP fallback | The fallback occurs, and half of the link is used afterwards |
+| Discovery, parent affinity, bottleneck groups | Every fetch succeeds. Where the test measures a stretch, that is below 2 |
+
+With `RANKCAST_SEED_COUNT=20`, the first version of these assertions failed in three tests. None showed a failed fetch or a slowdown by loss, so their bounds now follow the manual:
+
+| Test | Seed | Observation | Bound for every seed |
+|---|---|---|---|
+| `FallsBackFromAShaperThatPassesWholeBursts` | 3, and 7 | The first TCP probe misses the shaper. The fetch keeps its 1 Mbit/s until the probe after a minute | 300 s instead of 60 s |
+| `RecoversFromASlowdownWithMarks/5Mbps` | 6 | 30% of the link in the measured second, and 100% in the next | The next 2 s count |
+| `ImpairedUdpTest.FallsBackDuringAFetchAndReturns/3` | 20 | The return to UDP falls into the measurement, and the link is full | The sum of both transports counts |
+
+The ten limits that `157bc0b` relaxed concern speed and fairness, and stay.
+
+## Earlier changes
+
+| Change | Now |
+|---|---|
+| The promise check excused any write to `root/` of a first installation | Exit 0 after such a write is a violation, unless the rename fell into the write itself |
+| It excused exit 3 of every name that is not public | A name under embargo must get its answer on a live path. Only a name that can be absent, whose denial needs a quorum, and `--wait` are excused |
+| It accepted exit 3 beside a concurrent reverse change | It prints each as the expected failure `contended_progress`. The README lists that issue |
+| The manual allowed a longer wait for a confirmation | The check never changed, and allows 3 s |
+| The greedy-client test has no `--deadline` under sanitizers | It stays: the optimized build has the deadline, and `--timeout 20` and the harness's 120 s detect starvation in all builds. Its 64 rounds send 2,560 Interests per session, which exceeds the limit of 1,024 |
+| The replacement of `IsLimitedAgainWhenTheHintFalls` allowed 30 periods instead of 5 | That controller is gone. `IsPacedWhileTheLinkIsFull` allows one period |
+
+Seeds 6, 13 and 52 of the profile `releases` had caused or preceded those changes. Each ran once for 45 s with the stricter check, and had no violation.
+
+## Missing tests
+
+| Test | Design |
+|---|---|
+| `FetchPhaseTest`, `PublishPhaseTest` | They cancel, pause and destroy in each phase, through both APIs. Most phases end before the next progress report, so a gate holds the file operations of the worker threads. A publish has no pause and cannot be destroyed during its call: its callback blocks, and its publisher is destroyed right after the call |
+| `test_release_night.py` | It runs the manual's commands on caches that are full of the previous version and of idle content. Consoles over UDP and TCP install without a pause, preload, wait for the release, and fetch during the upgrade. It found [one bug](drain-keeps-slow-consoles.md) |
+| `test_revocation_order.py` | `NodeRevocationOrderTest` has no restart. This test runs all 24 orders of a revocation, a key rotation, a reload of the stolen router and a restart of all other nodes on real processes, and a control without the revocation |
