@@ -4,6 +4,7 @@
 
 #include "cli/process.hpp"
 #include "cli/progress_bar.hpp"
+#include "library/interface_paths.hpp"
 #include "runtime/platform.hpp"
 
 namespace rankcast {
@@ -136,10 +137,12 @@ FetchResult fetch_with_progress(const ClientArguments& arguments, client::Option
   }
   fetch.cancel_transfer();  // Has an effect only if the event is a signal.
   const client::Outcome outcome = fetch.wait_for_outcome();
-  if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
   if (options.deadline)
     options.deadline =
         std::max<std::chrono::duration<double>>(*options.deadline - fetch.get_progress().elapsed_time, 1ms);
+  client::subtract_used_budgets(options.paths, fetch.get_progress().paths,
+                                get_platform().list_network_interfaces());
+  if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
   warn_about_displaced_paths(outcome.displaced_paths);
   return {fetch.get_progress(), outcome.displaced_paths};
 } catch (const client::Exception& error) {

@@ -32,7 +32,7 @@ struct FetchResult : client::Progress {
 };
 
 /// Shows the progress from this thread, so that a blocked terminal does not stop the transfer.
-/// It subtracts the elapsed time from the deadline in `options`.
+/// It subtracts what it has used from the deadline and the budgets in `options`, also after a failure.
 FetchResult fetch_with_progress(const ClientArguments& arguments, client::Options& options);
 
 }  // namespace rankcast

@@ -149,9 +149,15 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
                               std::ranges::any_of(optional_requests_, [this](const GenerationKey& key) {
                                 return started_optional_contents_.contains(key.content_id);
                               });
+  // One router can lack a route while another waits for its upstream.
+  const bool is_pending = std::ranges::any_of(paths_->list_faces(), [&](FaceId face_id) {
+    return !has_rejected(face_id) && consumer_->get_next_hop_status(face_id).has_requests &&
+           resolver_->is_path_current(face_id);
+  });
   const TimePoint end_time =
       std::max(last_progress_time_, consumer_->get_last_progress_time()) +
-      (is_interrupted ? timeout_ / 2 : std::min<Duration>(kOptionalRequestTimeout, timeout_ / 2));
+      (is_interrupted || is_pending ? timeout_ / 2
+                                    : std::min<Duration>(kOptionalRequestTimeout, timeout_ / 2));
   if (now >= end_time && std::ranges::any_of(paths_->list_faces(), has_rejected)) {
     for (const GenerationKey& key : optional_requests_) unavailable_contents_.insert(key.content_id);
   }
@@ -274,11 +280,17 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const bool expects_only_record =
       resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
   paths_->set_waiting(expects_only_record);
-  const bool is_idle =
-      paths_->is_paused() || output_->is_backlogged() || expects_only_record || lookup_->is_running();
+  // A lookup has its own timeout, but needs a failover if no router responds.
+  const bool is_lookup_stalled = lookup_->is_running() && !lookup_->has_responsive_path();
+  const bool is_idle = paths_->is_paused() || output_->is_backlogged() || expects_only_record ||
+                       (lookup_->is_running() && !is_lookup_stalled);
   if (std::exchange(was_idle_, is_idle) || is_idle) reset_timeout(now);
-  if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming && phase_ != Phase::kWaiting)
+  if (is_lookup_stalled) {
+    last_progress_time_ = now;
+  } else if (manifest_ && requested_count_ == 0 && phase_ != Phase::kConfirming &&
+             phase_ != Phase::kWaiting) {
     paths_->handle_idle_fetch(now);
+  }
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
       !resolver_->is_waiting())

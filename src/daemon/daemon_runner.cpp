@@ -90,7 +90,7 @@ class Daemon final : private AdminSource {
           service_->set_identity(worker_index, identity);
           if (worker_index == 0) service_->set_trust_store(trust_store);
         });
-    if (config->tls_context) workers_.set_tls_context(config->tls_context);
+    workers_.set_tls_context(config->tls_context);
     peer_resolver_.set_peers(config->peers);
     for (const std::string& key : list_keys_needing_restart(initial_config_, *config)) {
       spdlog::warn("the new value of {} takes effect after a restart", key);

@@ -9,12 +9,14 @@ namespace rankcast {
 WorkerGroup::WorkerGroup(ListenSockets sockets, TlsContext tls_context) {
   for (UdpSocket& socket : sockets.udp_sockets) loops_.emplace_back().add_socket(std::move(socket));
   for (size_t index = 0; index < sockets.tcp_listeners.size(); ++index) {
-    if (!tls_context) tls_context = make_server_tls_context();
+    if (!default_tls_context_) default_tls_context_ = make_server_tls_context();
+    if (!tls_context) tls_context = default_tls_context_;
     loops_[index].get_tcp_connections().start_listening(std::move(sockets.tcp_listeners[index]), tls_context);
   }
 }
 
-void WorkerGroup::set_tls_context(const TlsContext& context) {
+void WorkerGroup::set_tls_context(TlsContext context) {
+  if (!context) context = default_tls_context_;
   post_to_all(
       [this, context](size_t index) { loops_[index].get_tcp_connections().set_server_context(context); });
 }

@@ -22,7 +22,8 @@ class WorkerGroup {
   [[nodiscard]] EventLoop& get_loop(size_t worker_index) { return loops_[worker_index]; }
 
   /// Thread-safe. Applies to later TCP connections.
-  void set_tls_context(const TlsContext& context);
+  /// A null `context` selects the self-signed certificate.
+  void set_tls_context(TlsContext context);
 
   void start_threads(const std::function<Node&(size_t worker_index)>& get_node);
 
@@ -45,6 +46,7 @@ class WorkerGroup {
   }
 
  private:
+  TlsContext default_tls_context_;
   static constexpr Duration kQueryTimeout = 5s;
 
   std::deque<EventLoop> loops_;

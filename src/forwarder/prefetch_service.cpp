@@ -17,7 +17,7 @@ constexpr Duration kSurveyJobLifetime = 15s;
 
 }  // namespace
 
-PrefetchService::PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher,
+PrefetchService::PrefetchService(FaceTable& faces, RoutingAgent& routing, LocalFetcher& fetcher,
                                  ContentStore& store, DiskCache* disk_cache)
     : faces_(&faces),
       routing_(&routing),
@@ -94,7 +94,11 @@ TimePoint PrefetchService::poll(TimePoint now) {
     const auto& [owner, job] = *position;
     const PrefetchState& state = job->progress.state;
     detect_withdrawal(*job);
-    if (state == PrefetchState::kResolving) resolve_name(*job);
+    if (!std::exchange(job->has_started_read, true)) {
+      read_logs(now, job);
+      deadline = now;
+    }
+    if (state == PrefetchState::kResolving && job->has_read_logs) resolve_name(*job);
     if (state == PrefetchState::kFetching) advance_job(now, job);
     const FaceId* face_id = std::get_if<FaceId>(&owner);
     const TimePoint job_deadline =
@@ -124,6 +128,14 @@ TimePoint PrefetchService::report_progress(TimePoint now, FaceId face_id, Job& j
 ManifestList PrefetchService::list_contents(const ContentReference& reference) const {
   return routing_->has_loading_logs() ? ManifestList()
                                       : list_name_contents(routing_->get_catalog(), reference);
+}
+
+// A request can overtake the record of the `channel set` before it.
+void PrefetchService::read_logs(TimePoint now, const std::shared_ptr<Job>& job) {
+  routing_->read_logs(now, [job](TimePoint /*now*/, std::span<const OriginReport> /*reports*/, bool is_last) {
+    job->has_read_logs = is_last;
+    return is_last;
+  });
 }
 
 void PrefetchService::resolve_name(Job& job) const {

@@ -15,7 +15,7 @@ namespace rankcast {
 class PrefetchService final : private FaceListener {
  public:
   /// Registers itself with `faces`. `disk_cache` is nullptr if the router has none.
-  PrefetchService(FaceTable& faces, const RoutingAgent& routing, LocalFetcher& fetcher, ContentStore& store,
+  PrefetchService(FaceTable& faces, RoutingAgent& routing, LocalFetcher& fetcher, ContentStore& store,
                   DiskCache* disk_cache);
 
   /// Returns the next deadline.
@@ -42,6 +42,8 @@ class PrefetchService final : private FaceListener {
     size_t pass_missing_count = SIZE_MAX;  ///< At the start of the running pass.
     std::map<GenerationKey, DemandId> pending_demands;
     size_t cancellation_count = 0;
+    bool has_started_read = false;
+    bool has_read_logs = false;  ///< The catalog has each change that had ended before the job began.
     TimePoint retry_time;
     TimePoint report_time;  ///< For a face.
     TimePoint expiry_time;  ///< For surveys.
@@ -53,6 +55,7 @@ class PrefetchService final : private FaceListener {
 
   /// A successor's aliases keep the content of a withdrawn version, so cancel_jobs() is not called for it.
   void detect_withdrawal(Job& job);
+  void read_logs(TimePoint now, const std::shared_ptr<Job>& job);
   void resolve_name(Job& job) const;
 
   /// Compares the job with the cache, and ends it or starts a pass over the generations that are missing.
@@ -71,7 +74,7 @@ class PrefetchService final : private FaceListener {
   void send_progress(FaceId face_id, const PrefetchProgress& progress);
 
   FaceTable* faces_;
-  const RoutingAgent* routing_;
+  RoutingAgent* routing_;
   LocalFetcher* fetcher_;
   ContentStore* store_;
   DiskCache* disk_cache_;

@@ -145,28 +145,47 @@ FetchSession::~FetchSession() try {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
+bool FetchSession::is_staged_version_replaced(const FetchNode& node) {
+  const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
+  const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
+  const std::shared_ptr<const Manifest> manifest = node.get_resolution().manifest;
+  return staged &&
+         ((withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
+          (manifest && manifest->name == staged->name && get_reference(*manifest) != staged));
+}
+
 void FetchSession::check_staged_version(const FetchNode& node) {
   if (changed_output_path_.empty()) return;
   const bool is_successful = node.get_result()->has_value();
   if (is_successful && mode_ == Mode::kStage) return;
-  const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
-  const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
-  const bool is_withdrawn = staged && withdrawn && withdrawn->name == staged->name &&
-                            (!withdrawn->content_id || withdrawn == staged);
-  const std::shared_ptr<const Manifest> manifest = node.get_resolution().manifest;
-  const bool is_republished =
-      staged && manifest && manifest->name == staged->name && get_reference(*manifest) != staged;
-  if (is_withdrawn || (is_successful && (is_republished || (staged && mode_ == Mode::kInstall)))) {
+  if (is_staged_version_replaced(node)) {
+    // The next fetch resumes an unfinished download of the new build.
+    obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
+                                                                       : RemovalScope::kStagingRecords;
+  } else if (is_successful && mode_ == Mode::kInstall &&
+             read_staged_version(file_system_, changed_output_path_)) {
     obsolete_scope_ = RemovalScope::kStagedVersion;
-  } else if (is_republished) {
-    obsolete_scope_ = RemovalScope::kStagingRecords;  // The next fetch resumes the download of the new build.
   }
 }
 
+// A wait can last for days, and `commit` can run meanwhile.
+void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
+  const Resolution resolution = node.get_resolution();
+  if (changed_output_path_.empty() || !resolution.is_waiting) return;
+  const std::pair records(resolution.manifest, node.find_withdrawn_reference());
+  if (records == checked_records_) return;
+  if (!is_staged_version_replaced(node) ||
+      remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
+    checked_records_ = records;
+}
+
 Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
-                                std::function<void()> report_progress) {
-  connection_->run_fetch(is_cancel_requested, std::move(report_progress));
+                                const std::function<void()>& report_progress) {
   const FetchNode& node = connection_->get_node();
+  connection_->run_fetch(is_cancel_requested, [&] {
+    check_staged_version_during_wait(node);
+    report_progress();
+  });
   check_staged_version(node);
   const Result<> result = *node.get_result();
   if (!result)

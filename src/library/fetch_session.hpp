@@ -25,7 +25,8 @@ class FetchSession {
   ~FetchSession();
 
   /// Runs the loop until the fetch ends.
-  Outcome run_fetch(const std::atomic<bool>& is_cancel_requested, std::function<void()> report_progress);
+  Outcome run_fetch(const std::atomic<bool>& is_cancel_requested,
+                    const std::function<void()>& report_progress);
 
   [[nodiscard]] Progress get_progress() const;
 
@@ -36,6 +37,10 @@ class FetchSession {
 
   /// Notes whether the version that an earlier fetch has staged is withdrawn or replaced.
   void check_staged_version(const FetchNode& node);
+  void check_staged_version_during_wait(const FetchNode& node);
+
+  /// Returns whether the fetch has found the staged version withdrawn, or its name published again.
+  bool is_staged_version_replaced(const FetchNode& node);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
@@ -46,6 +51,7 @@ class FetchSession {
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
 
+  std::pair<std::shared_ptr<const Manifest>, std::optional<ContentReference>> checked_records_;
   std::optional<RemovalScope> obsolete_scope_;  ///< What the destructor removes.
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;

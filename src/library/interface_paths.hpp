@@ -36,4 +36,9 @@ class InterfacePaths {
   std::vector<Template> templates_;
 };
 
+/// Reduces the budgets of `paths` by the traffic of a fetch with them. The interfaces of one path share a
+/// budget value, so the highest traffic counts.
+void subtract_used_budgets(std::vector<Path>& paths, std::span<const PathProgress> traffic,
+                           std::span<const NetworkInterface> interfaces);
+
 }  // namespace rankcast::client

@@ -299,6 +299,13 @@ bool DirectoryClient::has_current_path() const {
   return std::ranges::any_of(paths_, [this](const auto& item) { return is_path_current(item.first); });
 }
 
+bool DirectoryClient::has_responsive_path() const {
+  return std::ranges::any_of(paths_, [this](const auto& item) {
+    const FaceInfo* face = faces_->find_face(item.first);
+    return face != nullptr && face->state == FaceState::kUp;
+  });
+}
+
 bool DirectoryClient::is_path_current(FaceId face_id) const {
   const auto path = paths_.find(face_id);
   const FaceInfo* face = faces_->find_face(face_id);

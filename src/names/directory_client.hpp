@@ -53,6 +53,9 @@ class DirectoryClient : public FaceListener {
   /// Returns how many pages of a listing have arrived before the requested one.
   [[nodiscard]] size_t get_page_count() const { return page_count_; }
 
+  /// Returns whether any face has a session, and is not silent.
+  [[nodiscard]] bool has_responsive_path() const;
+
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   /// A server whose reply was rejected does not count.
   [[nodiscard]] bool has_current_path() const;
