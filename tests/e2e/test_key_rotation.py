@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import Content, run_rankcast, wait_until
+from harness import Content, run_command, run_rankcast, wait_until
 from harness.network import Keys
 from harness.studio import Studio
 from test_reused_data import damage_base
@@ -60,6 +60,13 @@ def test_every_version_survives_the_removal_of_the_old_key(network, kind):
     restart_with_key(studio, old_keys)
 
     assert studio.run_fetch(CHANNEL, "--estimate")["name"] == second.name
+    for name in (first.name, CHANNEL, embargoed.name):
+        run_rankcast("prefetch", name, "--router", studio.router.address, "--network-key",
+                     new_keys.network_key)
+    for version in (first, second):
+        fetch = network.start_fetch(version, [studio.router])
+        fetch.wait_for_exit()
+        run_command("diff", "-r", version.path, fetch.output_path)
     for version in (second, first, second):
         assert studio.install_version(version) < MAX_DELTA_BYTES
     studio.change_name("release", embargoed.name)
