@@ -208,8 +208,11 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
   if (manifest->is_embargoed()) {
     signed_time = choose_release_time(context, *manifest, release_time);
     // The release moves the manifest to this key, so the version must not depend on the previous one.
-    if (manifest->publisher_key != derive_public_key(context.private_key))
-      sign_internal_names(context, VersionGraph(list_manifests(context, "/")).list_internal_names(*manifest));
+    // Release 968c958 has moved only the manifest.
+    const VersionGraph graph(manifest->publisher_key != derive_public_key(context.private_key)
+                                 ? list_manifests(context, "/")
+                                 : list_aliases(context, get_reference(*manifest)));
+    sign_internal_names(context, graph.list_internal_names(*manifest));
   }
   // The check holds only for this content.
   NameChangeOutcome outcome = run_name_change(
