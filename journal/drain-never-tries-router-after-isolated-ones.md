@@ -11,6 +11,9 @@ consoles stayed. The console is still served.
 and then the one whose attempt is oldest. Ordering by the time alone would have preferred an untried TCP endpoint to UDP at a router that the console
 had used earlier.
 
+An independent model tester (review of the fixes) then found `drain_tries_tcp_before_probed_routers`: the probes of a preload counted as attempts, so
+a console without TCP needed 11 s instead of 1.4 s. Only attempts since the start of the drain count now.
+
 **Cost.** None. Each isolated router still takes 3 s.
 
-**Tests.** The case.
+**Tests.** Both cases.

@@ -1,4 +1,4 @@
-# `--estimate` omitted the holes of a preload on exFAT
+# A small preload needed the space of the whole game on exFAT
 
 Case `exfat_preload_allocates_whole_content`, found by an independent model tester (clients and libraries).
 
@@ -6,9 +6,13 @@ Case `exfat_preload_allocates_whole_content`, found by an independent model test
 
 **Cause.** A preload stores each generation at its offset in the content, and exFAT allocates the holes.
 
-**Fix.** `--estimate` counts the holes on the formats of Windows. The check of the preload does not, because FUSE hides whether the volume is exFAT or
-NTFS, which has holes.
+**Fix.** On the formats of Windows, a new preload stores its generations in the order of arrival, and a table lists them. Each checksum covers the
+generation's index, so a damaged or lost table only causes misses. Existing preloads have no table, and open as before.
 
-**Cost.** The preload still needs that space. Avoiding it needs another format of preloads; the installation itself needs none of it.
+The first attempt only counted the holes in `--estimate`. An independent model tester (review of the fixes) showed that this was wrong twice. FUSE
+hides whether a volume is exFAT or NTFS, so `estimate_counts_holes_on_ntfs` got 60 MB for a preload of 0.1 MB. And the estimate of a public version
+describes its installation, so `estimate_omits_holes_of_public_preload` still exited 6.
 
-**Tests.** The case.
+**Cost.** One write of 4 bytes per generation there. After a downgrade, such a preload is downloaded again.
+
+**Tests.** The three cases, and `PreloadFileTest`.

@@ -6,9 +6,12 @@ Case `renamed_target_blocks_staged_commit`, found by an independent model tester
 
 **Cause.** A regression. The fetch did not tell its output about a record with the same content ID, so the old name was recorded as staged.
 
-**Fix.** The output starts again for another name, and resumes from the disk. Comparing only content IDs in `commit` would have left the wrong name in
-the records of the preload and the product, and hidden a withdrawal of the new name.
+**Fix.** The staging asks the fetch for the name when it writes its record. Comparing only content IDs in `commit` would have hidden a withdrawal of
+the new name.
 
-**Cost.** One more scan of the output.
+The first fix restarted the output for another name. An independent model tester (review of the fixes) showed that this drops the deltas of a skipped
+version: `renamed_target_repeats_delta_download` received 18 MB instead of 10.
 
-**Tests.** The case.
+**Cost.** None.
+
+**Tests.** Both cases.

@@ -10,6 +10,9 @@ withdrawn build.
 **Fix.** Every fetch that ends compares the newest record with the staged version, also under embargo. An unfinished one removes only the records of
 the staging, so that its own download resumes.
 
+An independent model tester (review of the fixes) then found `killed_fetch_keeps_republished_staged_version`: a SIGKILL or a power loss skips that
+end. So the update of a directory also unstages a version that has its name and other pieces, under its lock and before its download.
+
 **Cost.** A router that has only an older record of the name can cost a console its staging, but not the staged files.
 
-**Tests.** The case.
+**Tests.** Both cases.

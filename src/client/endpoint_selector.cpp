@@ -75,7 +75,10 @@ void EndpointSelector::leave_draining_router(TimePoint now, const EndpointTable:
     return table_->get_face(*endpoint).state == FaceState::kUp;
   };
   const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
-  if (open.empty() || !open.back()->is_draining()) return;
+  if (open.empty() || !open.back()->is_draining()) {
+    drain_start_time_ = now;
+    return;
+  }
   // An idle path never finishes a race, so any number of endpoints can be open.
   const Endpoint& current = *std::ranges::min(open, {}, [&](const Endpoint* endpoint) {
     return std::tuple(!endpoint->is_draining(), !is_up(endpoint), endpoint->open_time);
@@ -108,7 +111,7 @@ void EndpointSelector::open_drain_candidate(TimePoint now, const Endpoint& curre
   if (candidates.empty()) return;
   // Each endpoint gets one attempt before any gets another.
   const auto get_order = [&](const Endpoint* endpoint) {
-    return std::tuple(std::max(endpoint->open_time, current.open_time), endpoint->unanswered_count,
+    return std::tuple(std::max(endpoint->open_time, drain_start_time_), endpoint->unanswered_count,
                       endpoint->is_tcp() != current.is_tcp(), endpoint->get_tier());
   };
   table_->set_state(now, *std::ranges::min(candidates, {}, get_order), EndpointState::kRacing);
@@ -125,6 +128,7 @@ void EndpointSelector::cancel_cycle(TimePoint now) {
 }
 
 void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand) {
+  drain_start_time_ = now;
   if (race_.is_running()) {
     race_.try_to_finish(now, kMinProbeRounds * meter_.get_round_duration());
     meter_.start_round(now);

@@ -96,6 +96,7 @@ class EndpointSelector {
   Duration cycle_interval_{};  ///< Doubles with each cycle that gains nothing. Is 0 after a slowdown.
   Duration cycle_delay_{};     ///< Until the next cycle.
   std::map<Endpoint::Tier, TimePoint> fallback_probe_times_;  ///< Of the next probe of each higher tier.
+  TimePoint drain_start_time_;  ///< The last time at which the path was not idle at a draining router.
   int tcp_fallback_count_ = 0;
   bool is_fallback_probe_repeated_ = false;
 };

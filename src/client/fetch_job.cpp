@@ -234,8 +234,7 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
   if (previous_manifest && previous_manifest->content_id == manifest_->content_id) {
     if (phase_ == Phase::kWaiting) result_ = Result<>();
-    // The output records the name, so it starts again for another one, and resumes.
-    if (result_ || previous_manifest->name == manifest_->name) return;
+    return;
   }
   cancel_requests();
   requested_contents_ = {manifest_->content_id};

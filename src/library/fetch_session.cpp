@@ -110,12 +110,14 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   switch (options.mode) {
     case Mode::kInstall:
     case Mode::kStage:
-      return open_output(file_system_, executor_, path,
-                         {.fetch_id = static_cast<uint64_t>(generate_node_id()),
-                          .requested_name = requested_name,
-                          .displaced_paths = &displaced_paths_,
-                          .defers_commit = options.mode == Mode::kStage,
-                          .channel_directories = list_channel_directories(file_system_, options)});
+      return open_output(
+          file_system_, executor_, path,
+          {.fetch_id = static_cast<uint64_t>(generate_node_id()),
+           .requested_name = requested_name,
+           .displaced_paths = &displaced_paths_,
+           .defers_commit = options.mode == Mode::kStage,
+           .channel_directories = list_channel_directories(file_system_, options),
+           .get_version_name = [this] { return connection_->get_node().get_manifest()->name; }});
     case Mode::kEstimate:
       return make_estimating_output(file_system_, executor_, path, requested_name);
     case Mode::kVerify:
@@ -163,7 +165,7 @@ void FetchSession::check_staged_version(const FetchNode& node) {
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
                                                                        : RemovalScope::kStagingRecords;
   } else if (is_successful && mode_ == Mode::kInstall &&
-             read_staged_version(file_system_, changed_output_path_)) {
+             has_staged_source(file_system_, changed_output_path_)) {
     obsolete_scope_ = RemovalScope::kStagedVersion;
   }
 }

@@ -217,6 +217,11 @@ class DirectoryInstallation final : public Installation {
 
   /// An output has one staged version, and only another version of that product may replace it.
   Result<> check_staged_product() {
+    // The name has been published again, so the staged build is withdrawn.
+    if (deferred_commit_ && deferred_commit_->plan.name == plan_.name &&
+        !std::ranges::equal(deferred_commit_->index.files.get_piece_hashes(),
+                            index_->files.get_piece_hashes()))
+      return drop_staged_version();
     if (!defers_commit_ || !deferred_commit_) return {};
     const auto& [plan, index] = *deferred_commit_;
     const ProductRecord record = make_product_record(plan.product_keys, index);

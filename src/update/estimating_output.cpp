@@ -40,9 +40,9 @@ class TreeEstimator final : public TreeOutput {
       const auto count_bytes = [this, requests = std::move(requests)] { return count_generations(requests); };
       tasks.run_task(DiskQueue::kScanAndCommit, count_bytes, [=, this, &tree](TimePoint now) {
         progress_.download_bytes = download_bytes_;
-        // Under embargo, this is what a preload needs.
-        progress_.disk_bytes = sum_required_bytes(planner_->get_changed_space()) +
-                               (tree.lacks_key() ? download_bytes_ + hole_bytes_ : 0);
+        // Under embargo, this is what a preload checks.
+        progress_.disk_bytes =
+            sum_required_bytes(planner_->get_changed_space()) + (tree.lacks_key() ? download_bytes_ : 0);
         if (tree.lacks_key()) progress_.size_bytes = total_bytes_;
         completion(now);
       });
@@ -66,7 +66,6 @@ class TreeEstimator final : public TreeOutput {
         if (!store_->has_generation(key)) download_bytes_ += size_bytes;
       }
     }
-    hole_bytes_ = store_->count_hole_bytes(keys);
     return {};
   }
 
@@ -77,7 +76,6 @@ class TreeEstimator final : public TreeOutput {
   std::optional<DownloadPlanner> planner_;
   uint64_t download_bytes_ = 0;
   uint64_t total_bytes_ = 0;  ///< With the preloaded generations.
-  uint64_t hole_bytes_ = 0;
   FetchProgress progress_;
 };
 

@@ -25,9 +25,13 @@ bool is_first_installation(FileSystem& file_system, const std::filesystem::path&
 }
 
 SourceRecorder make_source_recorder(FileSystem& file_system, const std::filesystem::path& output_path,
-                                    StagedSource source, const Manifest& version) {
+                                    StagedSource source, const Manifest& version,
+                                    const OutputOptions& options) {
   source.version = get_reference(version);
-  return std::bind_front(record_staged_source, std::ref(file_system), output_path, std::move(source));
+  return [&file_system, output_path, source, get_version_name = options.get_version_name]() mutable {
+    if (get_version_name) source.version.name = get_version_name();
+    return record_staged_source(file_system, output_path, source);
+  };
 }
 
 class TreeInstaller final : public TreeOutput {
@@ -70,7 +74,8 @@ class TreeInstaller final : public TreeOutput {
     const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = tree.get_version_hash();
     update_.reset();
-    record_source_ = make_source_recorder(*file_system_, output_path_, source_, *tree.get_pack().content);
+    record_source_ =
+        make_source_recorder(*file_system_, output_path_, source_, *tree.get_pack().content, options_);
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
     } else if (file_hash) {
@@ -137,9 +142,9 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
                         nullptr, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
   outputs.set_updating_tree(installer, file_system, path);
   if (options.defers_commit) {
-    outputs.defer_plain_commit = [&file_system, path, staging, source](const Manifest& manifest) {
+    outputs.defer_plain_commit = [&file_system, path, staging, source, options](const Manifest& manifest) {
       return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash,
-                                make_source_recorder(file_system, path, source, manifest));
+                                make_source_recorder(file_system, path, source, manifest, options));
     };
   }
   auto output = make_format_dispatcher(executor, std::move(outputs));

@@ -16,6 +16,10 @@ struct OutputOptions {
   bool defers_commit = false;  ///< The fetch ends with verified staged data, for commit_staged_output().
 
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
+
+  /// Returns the name that the fetch has confirmed, because a channel can move to another name of the same
+  /// content. The commit calls it in the background.
+  std::function<std::string()> get_version_name;
 };
 
 /// Like open_file_output(), for contents of every format. It first recovers an interrupted commit. Otherwise,

@@ -1,7 +1,6 @@
 #include "update/preload_store.hpp"
 
 #include "base/whole_files.hpp"
-#include "content/layout.hpp"
 
 namespace rankcast {
 namespace {
@@ -11,32 +10,6 @@ constexpr const char* kVersionExtension = ".version";
 /// It holds the name of the version.
 constexpr const char* kNameFileName = "name";
 constexpr const char* kRequestedNameFileName = "requested-name";
-
-uint64_t get_slot_offset(GenerationIndex index) {
-  return uint64_t{index} * (kDigestBytes + kGenerationBytes);
-}
-
-/// Returns zeros for a missing generation.
-Digest read_slot_checksum(File& file, GenerationIndex index) {
-  Digest checksum{};
-  return file.read_at(get_slot_offset(index), checksum) ? checksum : Digest{};
-}
-
-Digest compute_slot_checksum(const GenerationKey& key, ByteSpan bytes) {
-  Bytes prefix(key.content_id.bytes.begin(), key.content_id.bytes.end());
-  ByteWriter(prefix).write_integer(uint64_t{key.index});
-  Sha256 hash;
-  hash.add_bytes(prefix);
-  hash.add_bytes(bytes);
-  return hash.finish_digest();
-}
-
-/// The formats of Windows may lack sparse files. `directory` need not exist yet.
-bool has_sparse_files(FileSystem& file_system, std::filesystem::path directory) {
-  while (directory.has_relative_path() && !file_system.get_status(directory).value_or(FileStatus()))
-    directory = directory.parent_path();
-  return !file_system.get_volume_traits(directory).may_lack_modes;
-}
 
 }  // namespace
 
@@ -53,7 +26,16 @@ std::filesystem::path PreloadStore::get_path(const ContentId& content_id) const 
          (to_string(content_id) + (content_id == version_.content_id ? kVersionExtension : ".referenced"));
 }
 
-std::shared_ptr<File> PreloadStore::find_file(const ContentId& content_id) const {
+// Its stem is no content ID.
+std::filesystem::path PreloadStore::get_table_path(const ContentId& content_id) const {
+  return directory_ / ("slots-" + to_string(content_id));
+}
+
+bool PreloadStore::may_allocate_holes() const {
+  return file_system_->get_volume_traits(directory_).may_lack_modes;
+}
+
+std::shared_ptr<PreloadFile> PreloadStore::find_file(const ContentId& content_id) const {
   const std::scoped_lock lock(mutex_);
   const auto file = files_.find(content_id);
   return file == files_.end() ? nullptr : file->second;
@@ -68,7 +50,8 @@ void PreloadStore::open_existing_contents() {
     const Result<ContentId> content_id = parse_content_id(path.stem().string());
     const auto file = file_system_->open_file(path, OpenMode::kRead);
     if (!content_id || !file) continue;
-    files_[*content_id] = *file;
+    files_[*content_id] = std::make_shared<PreloadFile>(
+        *file, file_system_->open_file(get_table_path(*content_id), OpenMode::kRead).value_or(nullptr));
     earlier_ids_.insert(*content_id);
     if (path.extension() == kVersionExtension) version_.content_id = *content_id;
   }
@@ -84,8 +67,17 @@ std::string PreloadStore::read_requested_name() const {
 }
 
 Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
-  return file_system_->open_replacement_file(get_path(content_id), OpenMode::kReadWriteOrCreate, {})
-      .map([&](const std::shared_ptr<File>& file) { files_[content_id] = file; });
+  const auto file =
+      file_system_->open_replacement_file(get_path(content_id), OpenMode::kReadWriteOrCreate, {});
+  RANKCAST_RETURN_IF_ERROR(file);
+  const std::filesystem::path table_path = get_table_path(content_id);
+  Result<std::shared_ptr<File>> table = nullptr;
+  if (file_system_->get_link_status(table_path).value_or(std::nullopt) ||
+      (may_allocate_holes() && (*file)->get_status().value_or(FileStatus()).size_bytes == 0))
+    table = file_system_->open_replacement_file(table_path, OpenMode::kReadWriteOrCreate, {});
+  RANKCAST_RETURN_IF_ERROR(table);
+  files_[content_id] = std::make_shared<PreloadFile>(*file, *table);
+  return {};
 }
 
 Result<> PreloadStore::begin_version(const Manifest& version, const std::string& requested_name) {
@@ -117,6 +109,7 @@ Result<> PreloadStore::remove_unused_contents(const std::set<ContentId>& content
       continue;
     files_.erase(content_id);
     RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_path(content_id)));
+    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_table_path(content_id)));
   }
   return {};
 }
@@ -157,64 +150,31 @@ bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
 }
 
 uint64_t PreloadStore::count_stored_bytes() const {
-  const bool is_sparse = has_sparse_files(*file_system_, directory_);
+  const bool counts_holes = may_allocate_holes();
   uint64_t stored_bytes = 0;
   const std::scoped_lock lock(mutex_);
-  for (const auto& [content_id, file] : files_) {
-    const uint64_t size_bytes = file->get_status().value_or(FileStatus()).size_bytes;
-    for (GenerationIndex index = 0; get_slot_offset(index) < size_bytes; ++index) {
-      if (!is_sparse || read_slot_checksum(*file, index) != Digest{})
-        stored_bytes += std::min(get_slot_offset(index + 1), size_bytes) - get_slot_offset(index);
-    }
-  }
+  for (const auto& [content_id, file] : files_) stored_bytes += file->count_stored_bytes(counts_holes);
   return stored_bytes;
 }
 
-uint64_t PreloadStore::count_hole_bytes(const std::set<GenerationKey>& keys) const {
-  if (has_sparse_files(*file_system_, directory_)) return 0;
-  std::map<ContentId, uint64_t> file_sizes;
-  uint64_t hole_bytes = 0;
-  for (const GenerationKey& key : keys) {
-    const auto [entry, is_new] = file_sizes.try_emplace(key.content_id);
-    uint64_t& size_bytes = entry->second;
-    if (const std::shared_ptr<File> file = is_new ? find_file(key.content_id) : nullptr)
-      size_bytes = file->get_status().value_or(FileStatus()).size_bytes;
-    hole_bytes += get_slot_offset(key.index) - std::min(size_bytes, get_slot_offset(key.index));
-    size_bytes = std::max(size_bytes, get_slot_offset(key.index + 1));
-  }
-  return hole_bytes;
-}
-
 bool PreloadStore::has_generation(const GenerationKey& key) const {
-  const std::shared_ptr<File> file = find_file(key.content_id);
-  return file && read_slot_checksum(*file, key.index) != Digest{};
+  const std::shared_ptr<PreloadFile> file = find_file(key.content_id);
+  return file && file->has_generation(key.index);
 }
 
 std::shared_ptr<const Generation> PreloadStore::read_generation(const GenerationKey& key,
                                                                 size_t size_bytes) const {
-  const std::shared_ptr<File> file = find_file(key.content_id);
-  const Digest checksum = file ? read_slot_checksum(*file, key.index) : Digest{};
-  if (checksum == Digest{}) return nullptr;
-  auto generation = Generation::allocate(size_bytes);
-  if (file->read_at(get_slot_offset(key.index) + kDigestBytes, generation->get_mutable_bytes()).value_or(0) !=
-          size_bytes ||
-      checksum != compute_slot_checksum(key, generation->get_bytes())) {
-    return nullptr;
-  }
-  return generation;
+  const std::shared_ptr<PreloadFile> file = find_file(key.content_id);
+  return file ? file->read_generation(key, size_bytes) : nullptr;
 }
 
 Result<> PreloadStore::save_generation(const GenerationKey& key, ByteSpan bytes) {
   if (const std::scoped_lock lock(mutex_); saved_ids_.insert(key.content_id).second)
     RANKCAST_RETURN_IF_ERROR(open_for_writing(key.content_id));
   if (read_generation(key, bytes.size())) return {};
-  const std::shared_ptr<File> file = find_file(key.content_id);
+  const std::shared_ptr<PreloadFile> file = find_file(key.content_id);
   if (!file) return make_error(ErrorCode::kIo, "cannot create a file in {}", directory_.string());
-  const uint64_t offset = get_slot_offset(key.index);
-  RANKCAST_RETURN_IF_ERROR(file->write_at(offset, compute_slot_checksum(key, bytes)));
-  RANKCAST_RETURN_IF_ERROR(file->write_at(offset + kDigestBytes, bytes));
-  file->start_writeback(offset, kDigestBytes + bytes.size());
-  return {};
+  return file->write_generation(key, bytes);
 }
 
 Result<> PreloadStore::sync_files() const {
@@ -222,7 +182,10 @@ Result<> PreloadStore::sync_files() const {
   std::vector<std::filesystem::path> paths{directory_, parent, parent.parent_path()};
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [content_id, file] : files_) paths.push_back(get_path(content_id));
+    for (const auto& [content_id, file] : files_) {
+      paths.push_back(get_path(content_id));
+      if (file->has_table()) paths.push_back(get_table_path(content_id));
+    }
   }
   return file_system_->sync_paths(paths.size(), [&](size_t index) { return paths[index]; });
 }

@@ -1,6 +1,5 @@
-// Verified generations on disk, exactly as the network has delivered them. Each content has one sparse file,
-// in which generation i follows its checksum at the offset 262,176 i. The methods can block, and are
-// thread-safe.
+// Verified generations on disk, exactly as the network has delivered them. The methods can block,
+// and are thread-safe.
 #pragma once
 
 #include <map>
@@ -8,8 +7,8 @@
 #include <set>
 
 #include "base/file_system.hpp"
-#include "coding/generation.hpp"
 #include "content/manifest.hpp"
+#include "update/preload_file.hpp"
 #include "update/volume_space.hpp"
 
 namespace rankcast {
@@ -47,9 +46,6 @@ class PreloadStore {
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
   [[nodiscard]] uint64_t count_stored_bytes() const;
 
-  /// Returns the size of the holes that saving the missing `keys` creates, if the volume may allocate holes.
-  [[nodiscard]] uint64_t count_hole_bytes(const std::set<GenerationKey>& keys) const;
-
   [[nodiscard]] bool has_content(const ContentId& content_id) const {
     return find_file(content_id) != nullptr;
   }
@@ -69,17 +65,22 @@ class PreloadStore {
   void remove_files();
 
  private:
-  // The first three need the lock.
+  [[nodiscard]] std::filesystem::path get_table_path(const ContentId& content_id) const;
+
+  /// The formats of Windows may lack sparse files.
+  [[nodiscard]] bool may_allocate_holes() const;
+
+  // The next three need the lock.
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;
   [[nodiscard]] std::filesystem::path get_path(const ContentId& content_id) const;
   Result<> open_for_writing(const ContentId& content_id);
-  [[nodiscard]] std::shared_ptr<File> find_file(const ContentId& content_id) const;
+  [[nodiscard]] std::shared_ptr<PreloadFile> find_file(const ContentId& content_id) const;
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
   mutable std::mutex mutex_;
   ContentReference version_;
-  std::map<ContentId, std::shared_ptr<File>> files_;
+  std::map<ContentId, std::shared_ptr<PreloadFile>> files_;
   std::set<ContentId> earlier_ids_;
   std::set<ContentId> saved_ids_;
 };

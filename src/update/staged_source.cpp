@@ -71,6 +71,11 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
                           });
 }
 
+bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path path = StateDirectory::find_path(file_system, output_path) / kStagedSourceName;
+  return file_system.get_link_status(path).value_or(FileStatus()).has_value();
+}
+
 std::optional<ContentReference> read_staged_version(FileSystem& file_system,
                                                     const std::filesystem::path& output_path) {
   const auto fields = read_source_fields(file_system, StateDirectory::find_path(file_system, output_path));
@@ -84,7 +89,7 @@ Result<> check_staged_source(const StateDirectory& state) {
   if (fields.empty()) {
     const std::filesystem::path path = state.get_path() / kStagedSourceName;
     // Release 968c958 has written the file only after it had staged the version.
-    if (!state.get_file_system().get_link_status(path).value_or(FileStatus())) return {};
+    if (!has_staged_source(state.get_file_system(), state.get_output_path())) return {};
     return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
   }
   const auto records = load_all_channel_records(

@@ -25,6 +25,9 @@ using SourceRecorder = std::function<Result<>()>;
 Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
                               const StagedSource& source);
 
+/// It is also true if the record is damaged.
+bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path);
+
 /// Returns no value if no version is staged.
 std::optional<ContentReference> read_staged_version(FileSystem& file_system,
                                                     const std::filesystem::path& output_path);

@@ -11,7 +11,7 @@ import shutil
 
 from harness import report_result, require_condition, require_success
 from outputs import Volume
-from tree_network import TreeNetwork, generate_bytes
+from tree_network import NAME_PREFIX, TreeNetwork, generate_bytes
 
 trees = TreeNetwork()
 volume = Volume("ext4" if os.environ.get("CONTROL") else "exfat", "library", 100 << 20)
@@ -23,6 +23,11 @@ disk_bytes = require_success(trees.fetch_tree("2", "library/starfall", ["--estim
 free_bytes = shutil.disk_usage(volume.directory).free
 preload = trees.fetch_tree("2", "library/starfall", ["--preload"])
 require_condition(free_bytes > 20_000_000, f"only {free_bytes} bytes are free")
-report_result(preload.exit_code == 0 or disk_bytes > free_bytes,
+if preload.exit_code == 0:
+    trees.run_publisher_command("release", [f"{NAME_PREFIX}/2"])
+    trees.fetch_tree("2", "library/starfall", ["--preload"])
+    resumed = require_success(trees.fetch_tree("2", "library/starfall", ["--estimate"]))
+    require_condition(resumed.result["download_bytes"] == 0, f"the preload is incomplete: {resumed.result}")
+report_result(preload.exit_code == 0 and disk_bytes < free_bytes,
               f"--estimate needs {disk_bytes} bytes, {free_bytes} are free, and the preload gave "
               f"{preload.format_outcome()[:200]}")
