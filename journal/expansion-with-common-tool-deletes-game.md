@@ -7,6 +7,6 @@ Case `expansion_with_common_tool_deletes_game`, found while fixing `windows_expa
 
 **Cause.** `find_replaced_product()` takes a common executable and a path conflict as evidence, and then compares paths without case on every file system.
 
-**Fix.** A file at a directory's path counts only with the same programs, a changed one and half of the bytes; see [product-identity.md](product-identity.md), also for the cost.
+**Fix.** A file at a directory's path counts only with the same spelling, a changed program and half of the bytes; see [product-identity.md](product-identity.md), also for the cost.
 
 **Tests.** The case, and `ProductIdentityTest.NumberedExpansionsKeepTheirFiles`.

@@ -17,8 +17,8 @@ showed two causes.
 - An unconfirmed version name is no evidence, because `dlc/1001` and `dlc/1002` look like two versions. An unconfirmed channel counts unless the record has several
   series of names. A version that is installed beside such a record takes its own names out of it. By elimination, the remaining ones belong to the files, or the files
   are an old version of the product that has just left, whose new record protects what it needs.
-- An inference from the files is symmetric, needs the same programs and half of the bytes of both, and so has a bound: it deletes no program, and at most half of a
-  product. A game that only adds paths to a patch is told from a successor by the order of the numbers.
+- An inference from the files is symmetric, needs half of the bytes of both and the same programs or a changed one, and so has a bound: it deletes at most half of
+  a product, and no program unless it changes another. For unrelated names, it passes on no confirmation. A game that only adds paths to a patch is told from a successor by the order of the numbers.
 - Without any record, the retired paths of an index are not deleted if they include a program and the version changes none.
 
 ## Rejected
@@ -27,18 +27,33 @@ showed two causes.
 |---|---|
 | No inference at all | Versions without `--base` that share nearly all paths would displace every changed file at each update |
 | A signed product name | Versions that are already published have none, and a publisher who gives one can as well give `--base` or a channel, which are signed statements already |
-| Asking the network which names are channels, or which has the installed index | It fails for unpublished versions, and does not tell two channels of one product from those of two |
+| Asking the network about every name of a record | It fails for unpublished versions, and does not tell two channels of one product from those of two |
 | Half of the bytes and most paths only | Existing tests failed: a version that only removes files, and one that respells most paths. Those now have their own conditions |
+
+## What a review of the first version found
+
+An independent model tester found eight faults within 20 minutes, six of them regressions. Each has a case of this name.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `numbered_language_pack_deletes_game` | 1.1 "only added paths" to the pack `1.0-german`, which was the newest record | That rule comes last, and needs most paths for names with a suffix |
+| `windows_expansion_with_uninstaller_deletes_game` | A common `.exe` file counted as an executable for `1.0-moon` | It counts only where it did before, and a dropped program needs a changed one |
+| `placeholders_merge_expansions_for_good` | A match of equal paths confirmed both channels for all later versions | It passes on no confirmation between unrelated names |
+| `merged_record_with_flat_names_keeps_deleting_game` | `game-7` and `moon-3` formed no series | They do. An unconfirmed channel that returns to a recorded name is also suspect |
+| `build_number_detaches_channel_of_earlier_release`, `earlier_target_confirms_channel` | `1.0/100` and `1.1/120` look like two products | The channel's earlier target proves the record if it has the installed index, as for release 3e2d03f |
+| `release_candidate_outranks_its_release`, `rollback_with_base_keeps_added_tool` | "The same programs" refused each version that adds a tool | A changed program suffices |
+| `added_paths_detach_game_of_earlier_release` | The rule for a version that covers its predecessor was gone | It is back for records without a name, which no later fetch can request |
 
 ## What remains
 
 - `version_without_base_keeps_stale_file`: `app/1` and `app/2` with a common readme equal `dlc/1001` and `dlc/1002` with a common license, up to renaming. Any rule
   that deletes in one deletes in the other, so the files stay, and the fetch warns.
 - A numbered expansion with its numbered game as `--base` (`apps/441` from `apps/440`) is the publisher's statement of a new version.
-- If 968c958 has merged a product with one that has no number (`1.0` and `moon`), the second name looks like a channel. The next update by a channel deletes the
-  installed one of the two once more, as that release does, and they are separate afterwards.
+- So is `1.0-moon` with `1.0` as `--base`, if it changes the game's executable: it equals `1.0-hotfix`.
+- If 968c958 has merged a product with one that has no number (`1.0` and `moon`), the second name looks like a channel. A first fetch of a new version by a channel
+  deletes the installed one of the two once more, as that release does, and they are separate afterwards.
 
-**Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs, with less than half of the bytes in common, or
-with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice.
+**Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs and no changed one, with less than half of the bytes in common, or
+with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice. A suspect record costs one lookup and one index.
 
 **Tests.** `ProductIdentityTest`, `UnconfirmedRecordTest`, and the cases that link here.

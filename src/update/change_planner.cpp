@@ -5,6 +5,8 @@
 namespace rankcast {
 namespace {
 
+constexpr const char* kMissingTargetReason = "it is a link to a moved directory, whose target is missing";
+
 /// Paths that differ only in case have the same result. It omits the characters outside ASCII.
 std::string reduce_spelling(std::string path) {
   std::erase_if(path, [](unsigned char byte) { return byte >= 0x80; });
@@ -121,18 +123,37 @@ class ChangePlanner {
            file_system_->is_mount_point(plan_->root.path / removal.path);
   }
 
+  /// Like describe_entry(), for an entry that the version drops. One read error must not make an intact file
+  /// count as the user's, which no later update removes. A file that the device cannot read is displaced.
+  Result<std::optional<Removal>> describe_dropped_entry(const std::string& path, const EntryContent& listed) {
+    auto removal = describe_entry(path);
+    if (!removal || !*removal || (*removal)->content == listed) return removal;
+    const auto status = inspector_.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status || !(*status)->is_regular_file || (*status)->size_bytes != listed.size_bytes)
+      return std::nullopt;
+    const Result<EntryContent> content = read_entry_content(*file_system_, plan_->root.path / path, **status);
+    if (content == listed) return Removal{.path = path, .content = listed};
+    if (content) return std::nullopt;
+    if (content.error().file_cause == FileErrorCause::kTransient) return tl::unexpected(content.error());
+    if (content.error().file_cause != FileErrorCause::kDamagedData) return std::nullopt;
+    (*removal)->reason = RemovalReason::kDisplaced;
+    return removal;
+  }
+
   Result<> add_obsolete_paths(const FileTable& installed_files) {
     for (const TreeEntry& entry : installed_files.get_entries()) {
       const std::string path = entry.get_path();
-      if (files_->find_entry(path) || is_listed_by_other_product(path) ||
-          plan_->root.relocated_directories.contains(path)) {
+      if (files_->find_entry(path)) continue;
+      if (plan_->root.relocated_directories.contains(path)) {
+        // The new record would forget its files.
+        if (inspector_.get_status(path) == std::nullopt) return make_refusal(path, kMissingTargetReason);
         continue;
       }
-      auto removal = describe_entry(path);
+      if (is_listed_by_other_product(path)) continue;
+      auto removal = describe_dropped_entry(path, get_listed_content(installed_files, entry));
       RANKCAST_RETURN_IF_ERROR(removal);
-      if (!*removal || (*removal)->content != get_listed_content(installed_files, entry) ||
-          is_mount_point(**removal))
-        continue;
+      if (!*removal || is_mount_point(**removal)) continue;
       const Result<bool> is_shared = is_respelled_by_other_product(path);
       RANKCAST_RETURN_IF_ERROR(is_shared);
       if (!*is_shared) plan_->removals.push_back(std::move(**removal));
@@ -182,7 +203,9 @@ class ChangePlanner {
                             plan_->removals.end());
     }
     obsolete_count_ = plan_->removals.size();
-    for (const Removal& removal : plan_->removals) obsolete_contents_.insert(removal.content);
+    for (const Removal& removal : plan_->removals) {
+      if (removal.reason == RemovalReason::kObsolete) obsolete_contents_.insert(removal.content);
+    }
     return {};
   }
 
@@ -229,7 +252,7 @@ class ChangePlanner {
     const std::string path = entry.get_path();
     if (plan_->root.relocated_directories.contains(path)) {
       return make_refusal(path, local.type ? "it is a link to a moved directory, which the version replaces"
-                                           : "it is a link to a moved directory, whose target is missing");
+                                           : kMissingTargetReason);
     }
     if (!local.type) return {};
     auto removal = describe_entry(path);

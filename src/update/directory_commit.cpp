@@ -86,12 +86,23 @@ Result<> DirectoryCommit::check_attached_volumes() {
     if (is_dangling_link(*file_system_, plan_->root.path / path))
       return make_volume_error(path, "is a link whose target is missing");
   }
-  // Such a location has the staged or installed file throughout the commit.
+  // The deletion of its backups can have emptied or removed any other location.
+  const auto is_separate_directory = [this](LocationIndex index) {
+    const std::string& path = plan_->staging_directories[index - 1];
+    return !plan_->staging_directories.front().empty() && !plan_->root.relocated_directories.contains(path) &&
+           file_system_->get_status(plan_->root.path / path) != std::nullopt;
+  };
+  // Such a location has a staged or installed file throughout the commit, or an old one until its end.
   std::set<LocationIndex> location_indexes;
   for (const TreeEntry& entry : index_->files.get_entries()) {
     const EntryPlan& entry_plan = plan_->entries[index_->files.get_entry_index(entry)];
     if (entry_plan.location_index > 0 && entry.type != EntryType::kDirectory)
       location_indexes.insert(entry_plan.location_index);
+  }
+  for (const Removal& removal : plan_->removals) {
+    if (removal.location_index > 0 && removal.content.type != EntryType::kDirectory &&
+        (phase_ != CommitPhase::kCommitted || is_separate_directory(removal.location_index)))
+      location_indexes.insert(removal.location_index);
   }
   for (const LocationIndex location_index : location_indexes) {
     std::string_view path = plan_->staging_directories[location_index - 1];

@@ -20,7 +20,7 @@ class DirectoryInstallation final : public Installation {
         requested_name_(std::move(requested_name)),
         defers_commit_(defers_commit) {}
 
-  void adopt_unnamed_product() override { adopts_unnamed_product_ = true; }
+  void adopt_product(const std::string& key) override { adopted_key_ = key; }
 
   Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
     index_ = &index;
@@ -35,8 +35,8 @@ class DirectoryInstallation final : public Installation {
     if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_product_records(*state_));
     const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
     RANKCAST_RETURN_IF_ERROR(marker);
-    auto products = read_installed_products(*file_system_, output_path_,
-                                            {name, requested_name_, adopts_unnamed_product_}, index);
+    auto products =
+        read_installed_products(*file_system_, output_path_, {name, requested_name_, adopted_key_}, index);
     RANKCAST_RETURN_IF_ERROR(products);
     products_ = std::move(*products);
     if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_product(*state_, products_, index));
@@ -317,7 +317,7 @@ class DirectoryInstallation final : public Installation {
   std::filesystem::path output_path_;
   std::string requested_name_;
   bool defers_commit_;
-  bool adopts_unnamed_product_ = false;
+  std::optional<std::string> adopted_key_;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;
   const TreeIndex* index_ = nullptr;

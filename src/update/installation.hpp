@@ -11,8 +11,8 @@ class Installation {
  public:
   virtual ~Installation() = default;
 
-  /// Precedes open_root() if the version is known to replace the product that has no name.
-  virtual void adopt_unnamed_product() {}
+  /// Precedes open_root() if the version is known to replace the product with `key`.
+  virtual void adopt_product(const std::string& /*key*/) {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;

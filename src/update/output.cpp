@@ -81,8 +81,9 @@ class TreeInstaller final : public TreeOutput {
     } else if (file_hash) {
       update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
     } else {
-      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](bool is_replaced) {
-        if (is_replaced) directory_->adopt_unnamed_product();
+      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](
+                                    const std::optional<std::string>& product_key) {
+        if (product_key) directory_->adopt_product(*product_key);
         update_.emplace(*file_system_, tasks, tree, *directory_, completion);
       };
       product_check_.emplace(tasks, tree, start_update)

@@ -27,6 +27,7 @@ struct TreeShare {
   bool has_own_program = false;
   bool has_common_program = false;
   bool has_changed_program = false;
+  bool has_common_executable = false;  ///< Unlike a `.exe` file, which an installer of any product can be.
   bool has_file_at_directory = false;
 
   [[nodiscard]] bool is_contained() const { return count > 0 && common_count == count; }
@@ -57,12 +58,13 @@ TreeShare measure_tree_share(const FileTable& files, const FileTable& other_file
     const TreeEntry& other_entry = other_files.get_entries()[*match];
     ++share.common_count;
     if (other_entry.type == EntryType::kDirectory) {
-      share.has_file_at_directory = true;
+      share.has_file_at_directory |= other_entry.get_path() == path;
       continue;
     }
     share.common_bytes += entry.range.size_bytes;
     const bool is_changed = get_listed_content(files, entry) != get_listed_content(other_files, other_entry);
     share.unchanged_bytes += is_changed ? 0 : entry.range.size_bytes;
+    share.has_common_executable |= entry.type == EntryType::kExecutable;
     share.has_common_program |= is_program_entry(entry);
     share.has_changed_program |= is_changed && is_program_entry(entry);
   }
@@ -84,11 +86,17 @@ class FileOverlap {
 
   [[nodiscard]] bool has_common_path() const { return installed_.common_count > 0; }
   [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
-  [[nodiscard]] bool has_equal_programs() const {
-    return !installed_.has_own_program && !version_.has_own_program;
+  [[nodiscard]] bool covers_product() const { return installed_.is_contained(); }
+
+  /// An expansion lacks the program of its game, and leaves a common tool unchanged.
+  [[nodiscard]] bool has_matching_programs() const {
+    return has_changed_program() || (!installed_.has_own_program && !version_.has_own_program);
   }
   [[nodiscard]] bool has_common_program() const {
     return installed_.has_common_program || version_.has_common_program;
+  }
+  [[nodiscard]] bool has_common_executable() const {
+    return installed_.has_common_executable || version_.has_common_executable;
   }
   [[nodiscard]] bool has_changed_program() const {
     return installed_.has_changed_program || version_.has_changed_program;
@@ -100,6 +108,14 @@ class FileOverlap {
   /// one of the two lacks.
   [[nodiscard]] bool has_lineage() const {
     return installed_.is_mostly_retired() || version_.is_mostly_retired();
+  }
+
+  /// Like has_matching_programs(), for a lineage, whose later version can add programs.
+  [[nodiscard]] bool keeps_or_updates_programs() const {
+    const auto loses_program = [](const TreeShare& tree) {
+      return tree.is_mostly_retired() && tree.has_own_program;
+    };
+    return has_changed_program() || (!loses_program(installed_) && !loses_program(version_));
   }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.
@@ -115,18 +131,21 @@ class FileOverlap {
 
   /// An expansion that adds no path changes its files.
   [[nodiscard]] bool is_version_mostly_installed() const {
-    return 2 * version_.unchanged_bytes >= version_.size_bytes;
+    return has_substantial_bytes() && 2 * version_.unchanged_bytes >= version_.size_bytes;
   }
 
   /// Returns whether each tree overwrites so much of the other that the two cannot work in one directory.
   [[nodiscard]] bool overwrites_product(bool has_common_pattern) const {
-    if (!has_equal_programs() || !has_common_fraction(2)) return false;
-    if (4 * installed_.common_count > 3 * get_larger_count())
-      return has_common_pattern || has_common_program();
-    if (has_common_pattern && has_common_program() && (installed_.is_contained() || version_.is_contained()))
-      return true;
+    if (!has_matching_programs() || !has_common_fraction(2)) return false;
     const bool has_type_conflict = installed_.has_file_at_directory || version_.has_file_at_directory;
-    return has_changed_program() && (has_common_majority() || (has_common_pattern && has_type_conflict));
+    if (has_common_pattern && has_type_conflict && has_changed_program()) return true;
+    if (4 * installed_.common_count > 3 * get_larger_count()) {
+      return has_common_pattern || has_common_executable() ||
+             (has_common_program() && (has_lineage() || covers_product()));
+    }
+    if (!has_common_executable()) return false;
+    if (has_common_pattern && (installed_.is_contained() || version_.is_contained())) return true;
+    return has_changed_program() && has_common_majority();
   }
 
  private:
@@ -173,19 +192,36 @@ std::vector<std::string> list_trusted_names(const ProductRecord& record, const P
   return names;
 }
 
-/// The publisher has numbered the two as versions, and `--base` or their paths show that one follows the
-/// other.
-bool is_numbered_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+/// Returns whether the requested name is numbered like another trusted one, for which `is_confirmed` holds.
+/// Its arguments are that name, and whether the two differ only in their last version number.
+bool has_numbered_name(const ProductRecord& record, const ProductRequest& request,
+                       const std::function<bool(const std::string&, bool)>& is_confirmed) {
   const std::string& name = request.version_name;
-  const FileOverlap overlap(record, index);
   return std::ranges::any_of(list_trusted_names(record, request), [&](const std::string& other_name) {
-    if (other_name == name || !are_numbered_alike(name, other_name)) return false;
-    const bool is_later = has_lower_number(other_name, name);
-    if (overlap.only_adds_paths(is_later) &&
-        (is_later || record.keys.contains(name) || overlap.is_version_mostly_installed()))
-      return true;
-    if (have_common_pattern(name, other_name)) return overlap.has_lineage() || overlap.has_partial_lineage();
-    return overlap.has_lineage() && (overlap.has_common_program() || overlap.has_common_majority());
+    return other_name != name && are_numbered_alike(name, other_name) &&
+           is_confirmed(other_name, have_common_pattern(name, other_name));
+  });
+}
+
+/// The publisher has numbered the two as versions, and connected them with `--base`.
+bool is_derived_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
+  return has_numbered_name(record, request, [&](const std::string& /*other_name*/, bool has_common_pattern) {
+    if (has_common_pattern) return overlap.has_lineage() || overlap.has_partial_lineage();
+    return overlap.has_lineage() && overlap.keeps_or_updates_programs() &&
+           (overlap.has_common_executable() || overlap.has_common_majority());
+  });
+}
+
+/// The publisher has numbered the two as versions, and the later one only adds paths.
+bool is_nested_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
+  return has_numbered_name(record, request, [&](const std::string& other_name, bool has_common_pattern) {
+    // The number in "1.0-german" is that of the game whose files the pack overwrites.
+    if (!has_common_pattern && !overlap.has_common_majority()) return false;
+    const bool is_later = has_lower_number(other_name, request.version_name);
+    return overlap.only_adds_paths(is_later) &&
+           (is_later || record.keys.contains(request.version_name) || overlap.is_version_mostly_installed());
   });
 }
 
@@ -199,8 +235,20 @@ bool is_overwritten_product(const ProductRecord& record, const std::string& name
     return true;
   // Release 3e2d03f has itself deleted the files that its version has dropped.
   if (name.empty()) return overlap.has_lineage();
+  // No later fetch can name a covered product that has no name, so that match need not be symmetric.
+  if (overlap.covers_product() && std::ranges::none_of(record.keys, is_name_key)) return true;
   return lacks_product_name(record.keys) && overlap.has_lineage() && overlap.has_common_majority() &&
-         overlap.has_equal_programs();
+         overlap.has_matching_programs();
+}
+
+/// Returns whether an unconfirmed channel of `record` is that of its files.
+bool is_trusted_channel(const ProductRecord& record, const ProductRequest& request) {
+  const std::string& name = request.version_name;
+  if (is_merged_record(record, request)) return false;
+  // The version was installed before, so the channel has gone back, or another product has replaced it.
+  return !record.keys.contains(name) || std::ranges::all_of(record.keys, [&](const std::string& key) {
+    return !is_name_key(key) || key == request.requested_name || are_numbered_alike(key, name);
+  });
 }
 
 }  // namespace
@@ -223,12 +271,17 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
   const std::string& channel = request.requested_name;
   if (has_confirmed_name(record, name) || has_confirmed_name(record, channel)) return true;
   if (is_name_key(channel) && channel != name && record.keys.contains(channel) &&
-      !is_merged_record(record, request))
+      is_trusted_channel(record, request))
     return true;
   // Release 968c958 has also merged "dlc/1001" and "dlc/1002", whose names look like those of versions.
   const auto is_requested = [&](const std::string& key) { return key == name || key == channel; };
   return is_name_key(name) && record.keys.contains(name) &&
          (std::ranges::all_of(record.keys, is_requested) || FileOverlap(record, index).has_equal_paths());
+}
+
+bool has_related_name(const ProductRecord& record, const ProductRequest& request) {
+  return record.keys.contains(request.requested_name) ||
+         std::ranges::any_of(record.keys, std::bind_front(are_numbered_alike, request.version_name));
 }
 
 void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name) {
@@ -281,15 +334,16 @@ bool is_similar_product(const ProductRecord& record, const ProductRequest& reque
 
 std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records,
                                             const ProductRequest& request, const TreeIndex& index) {
-  const std::array<std::function<bool(const ProductRecord&)>, 4> rules{
+  const std::array<std::function<bool(const ProductRecord&)>, 5> rules{
       [&](const ProductRecord& record) { return is_requested_product(record, request, index); },
       [&](const ProductRecord& record) {
-        return request.adopts_unnamed_product && record.keys.contains(kUnknownProductKey);
+        return request.adopted_key && record.keys.contains(*request.adopted_key);
       },
-      [&](const ProductRecord& record) { return is_numbered_version(record, request, index); },
+      [&](const ProductRecord& record) { return is_derived_version(record, request, index); },
       [&](const ProductRecord& record) {
         return is_overwritten_product(record, request.version_name, index);
-      }};
+      },
+      [&](const ProductRecord& record) { return is_nested_version(record, request, index); }};
   for (const auto& is_replaced : rules) {
     if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())
       return record - records.begin();

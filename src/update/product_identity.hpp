@@ -17,8 +17,8 @@ inline constexpr const char* kUnknownProductKey = "";
 /// By what a version is fetched.
 struct ProductRequest {
   std::string version_name;
-  std::string requested_name;           ///< The channel, if there is one.
-  bool adopts_unnamed_product = false;  ///< See UnnamedProductCheck.
+  std::string requested_name;              ///< The channel, if there is one.
+  std::optional<std::string> adopted_key;  ///< Of a record that it replaces; see UnnamedProductCheck.
 };
 
 struct ProductRecord {
@@ -45,6 +45,9 @@ bool has_confirmed_name(const ProductRecord& record, std::string_view name);
 
 /// Returns whether the requested name or channel identifies the files of `record`.
 bool is_requested_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
+
+/// Returns whether `record` has the requested channel, or a name that is numbered like the version's.
+bool has_related_name(const ProductRecord& record, const ProductRequest& request);
 
 /// For a record with some of the `keys` of a version that is installed beside it. It keeps the other
 /// products' names.

@@ -65,7 +65,7 @@ Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
   if (Result<TreeIndex> index = parse_tree_index(*index_bytes)) {
     // The earlier release has run last, so its index replaces an existing record of the product.
     const std::optional<size_t> record_index =
-        find_replaced_product(*records, {.adopts_unnamed_product = true}, *index);
+        find_replaced_product(*records, {.adopted_key = kUnknownProductKey}, *index);
     ProductRecord& record = record_index ? (*records)[*record_index] : *records->emplace(records->begin());
     record.keys.insert(kUnknownProductKey);
     update_retired_paths(record, *index);
@@ -83,11 +83,14 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
       .value_or(*records);
 }
 
-/// Adds the keys of `record` to those of the version with `index`, which replaces it.
-void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const TreeIndex& index) {
+/// Adds the keys of `record` to those of the version with `index`, which replaces it. Common files alone pass
+/// on no confirmation, because the later versions of two products need not have them.
+void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const ProductRequest& request,
+                          const TreeIndex& index) {
+  const bool is_related = has_related_name(record, request);
   for (const std::string& key : record.keys) {
     if (!is_confirmation_key(key)) keys.insert(key);
-    if (has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
+    if (is_related && has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
   }
 }
 
@@ -125,6 +128,23 @@ Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& o
       .value_or(Bytes());
 }
 
+Bytes read_unconfirmed_index(FileSystem& file_system, const std::filesystem::path& output_path,
+                             const ProductRequest& request, const TreeIndex& index) {
+  const auto records = read_product_records(file_system, output_path).value_or(std::vector<ProductRecord>());
+  const auto record = std::ranges::find_if(records, [&](const ProductRecord& other) {
+    return is_name_key(request.requested_name) && other.keys.contains(request.requested_name);
+  });
+  if (record == records.end() || is_requested_product(*record, request, index)) return {};
+  for (const auto& path :
+       list_index_paths(file_system, StateDirectory::find_path(file_system, output_path))) {
+    Bytes bytes = read_whole_file(file_system, path).value_or(Bytes());
+    const Result<TreeIndex> cached = parse_tree_index(bytes);
+    if (cached && std::ranges::equal(cached->files.get_piece_hashes(), record->files.get_piece_hashes()))
+      return bytes;
+  }
+  return {};
+}
+
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record) {
   return has_common_key(keys, record.keys) && std::ranges::all_of(record.keys, [&](const std::string& key) {
            return is_confirmation_key(key) || keys.contains(key);
@@ -142,14 +162,14 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   }
   if (const std::optional<size_t> own_index = find_replaced_product(*records, request, index)) {
     products.own_product = std::move((*records)[*own_index]);
-    inherit_product_keys(products.keys, *products.own_product, index);
+    inherit_product_keys(products.keys, *products.own_product, request, index);
     records->erase(records->begin() + static_cast<ptrdiff_t>(*own_index));
     const auto merged = std::ranges::stable_partition(
         *records, [&](const ProductRecord& record) { return !is_requested_product(record, request, index); });
     std::ranges::move(merged, std::back_inserter(products.merged_products));
     records->erase(merged.begin(), merged.end());
     for (const ProductRecord& record : products.merged_products)
-      inherit_product_keys(products.keys, record, index);
+      inherit_product_keys(products.keys, record, request, index);
   } else if (const auto similar = std::ranges::find_if(
                  *records,
                  [&](const ProductRecord& record) { return is_similar_product(record, request, index); });

@@ -29,6 +29,11 @@ ProductRecord make_product_record(ProductKeys keys, const TreeIndex& index);
 /// Returns the encoded index of the product that state format 1 has recorded without a name, or no bytes.
 Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& output_path);
 
+/// Returns the encoded index of a record that has the requested channel, if that does not identify it.
+/// Otherwise returns no bytes. `index` is that of the requested version.
+Bytes read_unconfirmed_index(FileSystem& file_system, const std::filesystem::path& output_path,
+                             const ProductRequest& request, const TreeIndex& index);
+
 /// Returns whether `keys`, from InstalledProducts, are those of a version that replaces `record`.
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record);
 

@@ -13,13 +13,19 @@ void UnnamedProductCheck::check_product(FileSystem& file_system, const std::file
                                         const std::vector<std::filesystem::path>& channel_directories) {
   const auto read_state = [=, this, &file_system] {
     installed_index_ = read_unnamed_index(file_system, output_path);
+    if (installed_index_.empty() && !channel_name.empty()) {
+      product_key_ = channel_name;
+      installed_index_ = read_unconfirmed_index(
+          file_system, output_path, {remote_->get_pack().content->name, channel_name}, remote_->get_index());
+    }
     if (installed_index_.empty()) return Result<>();
     for (const std::filesystem::path& directory : channel_directories) {
       if (const auto target = load_first_channel_target(file_system, directory, channel_name))
         candidates_.push_back(*target);
     }
     const Result<TreeIndex> index = parse_tree_index(installed_index_);
-    if (index && has_common_lineage(make_product_record({}, *index), remote_->get_index())) {
+    if (index && product_key_.empty() &&
+        has_common_lineage(make_product_record({}, *index), remote_->get_index())) {
       for (std::string& name : list_preceding_names(remote_->get_pack().content->name))
         candidates_.push_back({std::move(name)});
     }
@@ -31,7 +37,7 @@ void UnnamedProductCheck::check_product(FileSystem& file_system, const std::file
 
 void UnnamedProductCheck::try_next_candidate() {
   if (is_equal_ || candidates_.empty()) {
-    handler_(is_equal_);
+    handler_(is_equal_ ? std::optional(product_key_) : std::nullopt);
     return;
   }
   const ContentReference candidate = candidates_.front();

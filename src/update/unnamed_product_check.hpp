@@ -1,6 +1,7 @@
-// Finds out whether a version replaces the product that state format 1 has recorded without a name. That
-// holds if the installed index is that of an earlier target of the channel, or of a base with a preceding
-// name. A saved channel record alone proves nothing, because all outputs of a directory share it.
+// Finds out whether a version replaces the product that state format 1 has recorded without a name, or one
+// whose channel is unconfirmed. That holds if the installed index is that of an earlier target of the channel
+// or, without a name, of a base with a preceding name. A saved channel record alone proves nothing, because
+// all outputs of a directory share it.
 #pragma once
 
 #include <deque>
@@ -11,7 +12,8 @@ namespace rankcast {
 
 class UnnamedProductCheck {
  public:
-  using ResultHandler = std::function<void(bool is_replaced)>;
+  /// It receives a key of the replaced product.
+  using ResultHandler = std::function<void(const std::optional<std::string>& product_key)>;
 
   /// `remote` is the version that the fetch installs.
   UnnamedProductCheck(DiskTasks& tasks, RemoteTree& remote, ResultHandler handler)
@@ -29,6 +31,7 @@ class UnnamedProductCheck {
   DiskTasks* tasks_;
   RemoteTree* remote_;
   ResultHandler handler_;
+  std::string product_key_;  ///< kUnknownProductKey, or the channel.
   Bytes installed_index_;
   std::deque<ContentReference> candidates_;
   Pack pack_;

@@ -103,7 +103,11 @@ std::string_view get_common_directory(std::string_view left, std::string_view ri
 }
 
 bool have_separate_series(std::vector<std::string_view> names) {
-  const auto lacks_number = [](std::string_view name) { return make_name_pattern(name) == name; };
+  const auto lacks_number = [](std::string_view name) {
+    const std::string loose_pattern = make_loose_name_pattern(name);
+    return make_name_pattern(name) == name && loose_pattern.find("-*") == std::string::npos &&
+           loose_pattern.find("_*") == std::string::npos;
+  };
   std::erase_if(names, lacks_number);
   if (names.empty()) return false;
   const auto [first, last] = std::ranges::minmax(names);

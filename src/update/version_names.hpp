@@ -25,7 +25,8 @@ bool has_lower_number(std::string_view left, std::string_view right);
 std::string_view get_common_directory(std::string_view left, std::string_view right);
 
 /// Returns whether the names with a version number below their common directory are not all numbered alike.
-/// That holds for "440/1.0" and "441/1.0", but not for "440/1.0" and "440/stable".
+/// That holds for "440/1.0" and "441/1.0", and for "game-7" and "moon-3", but not for "440/1.0" and
+/// "440/stable".
 bool have_separate_series(std::vector<std::string_view> names);
 
 /// Returns likely names of the versions before `name`, with the nearest first.

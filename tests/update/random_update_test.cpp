@@ -82,6 +82,20 @@ void change_random_entry(Snapshot& tree, Random& random, bool allows_unportable_
   tree = std::move(renamed);
 }
 
+/// Returns whether `other_tree` has a file or link at most paths of `tree`, and at those of half of its
+/// bytes.
+bool has_most_entries(const Snapshot& tree, const Snapshot& other_tree) {
+  int64_t path_balance = 0;
+  int64_t byte_balance = 0;
+  for (const auto& [path, entry] : tree) {
+    if (entry.type == EntryType::kDirectory) continue;
+    const int sign = other_tree.contains(path) && other_tree.at(path).type != EntryType::kDirectory ? 1 : -1;
+    path_balance += sign;
+    byte_balance += is_file_type(entry.type) ? sign * std::ssize(entry.bytes) : 0;
+  }
+  return path_balance > 0 && byte_balance >= 0;
+}
+
 class RandomUpdateTest : public TreeFixture {
  protected:
   /// Publishes two versions. The same seed gives the same restrictions and initial state.
@@ -193,8 +207,8 @@ class RandomUpdateTest : public TreeFixture {
     return result;
   }
 
-  /// For versions without a base, which can look like two expansions. If the new one does not replace the old
-  /// one, it must keep all its other paths.
+  /// For versions without a base, which can look like two expansions. The new one must replace the old one if
+  /// they have most entries in common, and otherwise either replace it or keep all its other paths.
   bool is_replaced_by_name() {
     channel_name.clear();
     disk = {};
@@ -203,6 +217,7 @@ class RandomUpdateTest : public TreeFixture {
     const bool is_installed = install_version(new_version_).has_value();
     const Snapshot output = read_snapshot(disk);
     if (output == new_tree_) return true;
+    EXPECT_FALSE(has_most_entries(old_tree_, new_tree_) && has_most_entries(new_tree_, old_tree_));
     Snapshot both_trees = is_installed ? new_tree_ : Snapshot();
     both_trees.insert(old_tree_.begin(), old_tree_.end());
     EXPECT_EQ(output, both_trees);
