@@ -18,6 +18,6 @@ service user its witness either, and neither does a root-owned `.new` link. A ru
 **Cost.** Eight `readlink` calls at the start. The first start after an upgrade has no witness.
 
 **Limit.** A run that can write no link at all, and cannot remove another user's, leaves that one valid. So does a
-run of release `968c958`.
+[run of `968c958`](released-run-leaves-stale-witness.md).
 
 **Tests.** The case, and `WitnessTest`.

@@ -15,10 +15,13 @@ Four origins without `--origin-count` named each other, and a name resolved only
 The resolver also reports how many peers have no address, and each counts as an origin. So does a peer that has a session but no route yet, and a
 reachable origin that has not reported.
 
+The case still failed now and then on a loaded machine. An origin without a count lists only running members, so a link that failed for a moment made the other origin
+look replaced. Its return added one surplus origin to the count of 0, and the pair took that for a known count. An origin without a count now marks none as replaced.
+
 ## Cost
 
 A new network without `--origin-count` does not start while a peer's name does not resolve.
 
 ## Tests
 
-The case, and `MembershipTest.OriginsWithoutACountWaitForPeersWithoutAnAddress`.
+The case, `MembershipTest.OriginsWithoutACountWaitForPeersWithoutAnAddress` and `MembershipTest.OriginsWithoutACountKeepWaitingAfterTheirLinkHasFailed`.

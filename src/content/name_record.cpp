@@ -109,6 +109,14 @@ bool supersedes(const NameRecord& newer, const NameRecord& older) {
   return get_precedence(newer) > get_precedence(older);
 }
 
+bool follows_loss_of(const NameRecord& later, const NameRecord& lost) {
+  // Within one history, a higher epoch has a later slot.
+  const uint64_t lost_epoch = get_epoch(lost.sequence_number);
+  return later.get_manifest() != nullptr && get_epoch(later.sequence_number) < lost_epoch &&
+         std::is_gt(compare_slots(later.sequence_number, lost.sequence_number)) &&
+         get_slot(later.sequence_number) > get_min_slot(lost_epoch);
+}
+
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record) {
   if (record->get_manifest() == nullptr) return nullptr;
   return {record, record->get_manifest()};

@@ -142,7 +142,8 @@ class RoutingAgent::Implementation final : public FaceListener {
       if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
     } else if (auto& record = std::get<NameRecord>(message);
                catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
-      received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
+      if (!catalog_.get_records(record.get_name()).has_replaced_lost_record(record))
+        received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
     }

@@ -57,6 +57,7 @@ void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {
     ++revision_;
   }
   voters_.set_origins(std::move(origins));
+  for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
 }
 
 LogState& Catalog::open_log(const KnownOrigin& origin) {
@@ -145,12 +146,13 @@ void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck c
   ++entry_count_;
   if (entry.ballot) return;
   add_record(name, entry.record);
+  drop_lost_record(name);
   ++revision_;
 }
 
 void Catalog::add_unlogged_record(const NameRecord& record, SignatureCheck check) {
   const std::string& name = record.get_name();
-  if (get_records(name).covers_record(record) ||
+  if (get_records(name).covers_record(record) || get_records(name).has_replaced_lost_record(record) ||
       !trust_store_.is_key_trusted(record.get_ordering_key(), name))
     return;
   CatalogEntry entry{.record = std::make_shared<const NameRecord>(record)};
@@ -441,6 +443,24 @@ void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
     names_by_content_.emplace(manifest->content_id, name->first);
   if (const ChannelPointer* pointer = records.find_channel_pointer())
     channels_by_target_.emplace(pointer->target.name, name->first);
+}
+
+void Catalog::drop_lost_record(NameMap::iterator name) {
+  const RecordPointer current = name->second.records.find_current_record();
+  const auto follows_loss = [&](const StoredEntry& stored) {
+    return follows_loss_of(*stored.entry.record, *current);
+  };
+  if (!current || std::ranges::none_of(name->second.entries, follows_loss)) return;
+  RecordSet logged_records;
+  for (const auto& [origin_id, entry] : name->second.entries) {
+    if (!entry.ballot && !voters_.is_retired(origin_id)) logged_records.add_record(entry.record);
+  }
+  if (!logged_records.has_replaced_lost_record(*current)) return;
+  note_change(name);
+  remove_from_indexes(name);
+  name->second.records = {};
+  add_record(name, logged_records.find_current_record());
+  ++revision_;
 }
 
 void Catalog::remove_from_indexes(NameMap::iterator name) {

@@ -196,6 +196,9 @@ class Catalog {
   /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
   bool intern_record(CatalogEntry& entry, SignatureCheck check);
   void add_record(NameMap::iterator name, const RecordPointer& record);
+
+  /// Forgets a record that only retired logs have, if the others have one that follows its loss.
+  void drop_lost_record(NameMap::iterator name);
   void remove_from_indexes(NameMap::iterator name);
 
   static bool has_untrusted_entry(const NameState& name);

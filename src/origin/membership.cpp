@@ -234,7 +234,8 @@ void Membership::update_members(std::span<const OriginReport> reports) {
       return get_member_id(report) == item.second && report.origin_id != item.first;
     };
     if (std::ranges::count(member_ids, item.second) > 0) return std::ranges::any_of(reports, has_restarted);
-    replaced_run_ids_.insert(item.first);
+    // Without a count, the list has only the running origins. A surplus one would pass for a count of 1.
+    if (record_.origin_count > 0) replaced_run_ids_.insert(item.first);
     return true;
   });
   write_record();

@@ -33,6 +33,16 @@ bool is_in_effect(const NameChange& change, const RecordSet& records) {
   return published && get_release_time(*published) == get_release_time(*manifest);
 }
 
+/// Returns whether `proposal`, whose slot is closed, can have been committed before `records`.
+bool may_follow_proposal(const RecordSet& records, const NameRecord& proposal) {
+  const uint64_t sequence_number = records.get_sequence_number();
+  // A publication after a tombstone starts an epoch.
+  if (std::holds_alternative<Tombstone>(proposal.change) && records.is_published() &&
+      get_epoch(sequence_number) <= get_epoch(proposal.sequence_number))
+    return false;
+  return std::is_neq(compare_slots(sequence_number, proposal.sequence_number));
+}
+
 }  // namespace
 
 NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
@@ -238,7 +248,7 @@ bool Proposer::discard_outdated_proposal() {
   const RecordSet& records = get_records();
   const uint64_t sequence_number = records.get_sequence_number();
   if (!own_proposal_ || is_slot_open(own_proposal_->sequence_number, sequence_number)) return true;
-  may_be_superseded_ |= std::is_neq(compare_slots(sequence_number, own_proposal_->sequence_number));
+  may_be_superseded_ |= may_follow_proposal(records, *own_proposal_);
   if (is_own_proposal(*records.find_current_record())) {
     proposal_ = *own_proposal_;
     start_commit();

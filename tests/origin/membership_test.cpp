@@ -18,6 +18,16 @@ class MembershipTest : public testing::Test {
     }
   }
 
+  void start_pair_with_unresolved_peers() {
+    stop_origins({0, 1, 2, 3});
+    for (const size_t index : {0, 1}) {
+      TestOrigin& origin = cluster.get_origin(index);
+      origin.options.origin_count = 0;
+      cluster.wipe_origin(index);
+      origin.node->set_peers({cluster.get_endpoints({1 - index}).front().address}, 2);
+    }
+  }
+
   bool is_voting(size_t index) { return cluster.get_metric(index, "rankcast_origin_voting") > 0; }
 
   void expect_name_is_immutable_and_others_can_be_published(const OriginIndexes& indexes) {
@@ -196,12 +206,16 @@ TEST_F(MembershipTest, OneOfThreeOriginsCanBeRetired) {
 }
 
 TEST_F(MembershipTest, OriginsWithoutACountWaitForPeersWithoutAnAddress) {
-  stop_origins({0, 1, 2, 3});
-  for (const size_t index : {0, 1}) {
-    TestOrigin& origin = cluster.get_origin(index);
-    origin.options.origin_count = 0;
-    cluster.wipe_origin(index);
-    origin.node->set_peers({cluster.get_endpoints({1 - index}).front().address}, 2);
+  start_pair_with_unresolved_peers();
+  expect_no_decision({0, 1});
+}
+
+TEST_F(MembershipTest, OriginsWithoutACountKeepWaitingAfterTheirLinkHasFailed) {
+  start_pair_with_unresolved_peers();
+  for (const bool is_link_up : {true, false, true}) {
+    cluster.get_network().set_packet_filter(
+        [is_link_up](const SentPacket& /*packet*/) { return is_link_up; });
+    cluster.get_network().run_for(30s);
   }
   expect_no_decision({0, 1});
 }

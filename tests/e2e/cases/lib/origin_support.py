@@ -1,9 +1,11 @@
 """Shared code of the cases on origins and their stores."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import require_condition, require_success, run_tool, wait_until
+from operations import stop_daemon, wait_until_ready
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -68,3 +70,35 @@ def publish_small_names(network, origins, name_count):
             range(name_count),
         ):
             require_success(publish)
+
+
+def back_up_stores(origins):
+    for origin in origins:
+        stop_daemon(origin)
+        shutil.copytree(origin.store, origin.directory / "backup")
+        origin.start_process()
+        wait_until_ready(origin)
+
+
+def restore_stores(origins):
+    """Returns all origins at once to the result of back_up_stores()."""
+    for origin in origins:
+        origin.kill_process()
+        shutil.rmtree(origin.store)
+        shutil.copytree(origin.directory / "backup", origin.store)
+    for origin in origins:
+        origin.start_process()
+    wait_until_ready(*origins)
+
+
+def mount_image(origin):
+    """Needs a loop device."""
+    run_tool(f"mount --no-mtab -o loop disk.img {origin.directory}")
+
+
+def copy_image(origin, source_path, destination_path):
+    """Stops the origin, and copies its disk image while that is not mounted."""
+    stop_daemon(origin)
+    run_tool(f"umount --no-mtab {origin.directory}")
+    run_tool(f"cp --sparse=always {source_path} {destination_path}")
+    mount_image(origin)

@@ -3,6 +3,7 @@
 import datetime
 import os
 import random
+import signal
 import time
 from pathlib import Path
 
@@ -100,17 +101,34 @@ class Studio:
 
 
 class LinkedStudio(Studio):
-    """The last origin reaches the others only through `peer_links`, with a round trip of 300 ms."""
+    """The last origin reaches the others only through `peer_links`."""
 
-    def __init__(self):
+    def __init__(self, rtt_ms=300):
         self.network = create_network()
         self.origins = first, second, third = self.network.add_origins(3)
         first.settings["peer"] = [second.address]
-        self.peer_links = [self.network.connect_daemons(third, peer, 100, 300) for peer in (first, second)]
+        self.peer_links = [self.network.connect_daemons(third, peer, 100, rtt_ms) for peer in (first, second)]
         for origin in self.origins:
             origin.start_process()
         self.router = self.network.start_router("edge", [first, second])
         wait_until_ready(*self.origins)
+
+    def overtake_command(self, arguments, later_commands):
+        """Runs `later_commands` while only the last origin has the vote of a command, and returns that one.
+
+        With CONTROL=1, they run after its end.
+        """
+        time.sleep(1)
+        command = self.start_command(*arguments, origins=self.origins[2:], timeout_s=40)
+        while command.process.poll() is None and (IS_CONTROL or self.count_voting_origins() == 0):
+            time.sleep(0.002)
+        for link in self.peer_links:
+            link.process.send_signal(signal.SIGSTOP)
+        for later_arguments in later_commands:
+            self.require_command(*later_arguments, origins=self.origins[:2])
+        for link in self.peer_links:
+            link.process.send_signal(signal.SIGCONT)
+        return command.wait_for_exit()
 
 
 def flip_scattered_bits(data, first_offset):

@@ -8,24 +8,8 @@ unpublish.
 
 import time
 
-from harness import create_network, report_result, require_condition, require_success
-from operations import wait_until_ready
-from studio import IS_CONTROL, Studio, generate_bytes, get_name
-
-
-class LinkedStudio(Studio):
-    """The last origin reaches the others only through `peer_links`, with a round trip of 300 ms."""
-
-    def __init__(self):
-        self.network = create_network()
-        self.origins = first, second, third = self.network.add_origins(3)
-        first.settings["peer"] = [second.address]
-        self.peer_links = [self.network.connect_daemons(third, peer, 100, 300) for peer in (first, second)]
-        for origin in self.origins:
-            origin.start_process()
-        self.router = self.network.start_router("edge", [first, second])
-        wait_until_ready(*self.origins)
-
+from harness import report_result, require_condition, require_success
+from studio import IS_CONTROL, LinkedStudio, generate_bytes, get_name
 
 studio = LinkedStudio()
 channel = get_name("stable")

@@ -5,28 +5,17 @@ Expected: it exits 0, and the history has its change once, with the version that
 the commands run in turn.
 """
 
-import signal
-import time
-
 from harness import report_result
-from studio import IS_CONTROL, LinkedStudio, generate_bytes, get_name
+from studio import LinkedStudio, generate_bytes, get_name
 
 studio = LinkedStudio()
 channel, target = get_name("stable"), get_name("2")
 for index in (1, 2, 3):
     studio.publish_tree(str(index), {"game": generate_bytes(index, 1000)})
 studio.require_command("channel", "set", channel, get_name("1"))
-time.sleep(1)
-overtaken = studio.start_command("channel", "set", channel, target, origins=studio.origins[2:], timeout_s=40)
-while overtaken.process.poll() is None and (IS_CONTROL or studio.count_voting_origins() == 0):
-    time.sleep(0.002)
-for link in studio.peer_links:
-    link.process.send_signal(signal.SIGSTOP)
-for label in "31":
-    studio.require_command("channel", "set", channel, get_name(label), origins=studio.origins[:2])
-for link in studio.peer_links:
-    link.process.send_signal(signal.SIGCONT)
-overtaken.wait_for_exit()
+overtaken = studio.overtake_command(
+    ["channel", "set", channel, target], [["channel", "set", channel, get_name(label)] for label in "31"]
+)
 changes = studio.require_command("channel", "history", channel).result["changes"]
 versions = [change["channel_version"] for change in changes if change["name"] == target]
 report_result(

@@ -7,26 +7,10 @@ docs/releases.md). With CONTROL=1, the first `channel set` is not killed.
 
 import time
 
-from harness import create_network, report_result, require_success
-from operations import wait_until_ready
-from studio import IS_CONTROL, Studio, generate_bytes, get_name
+from harness import report_result, require_success
+from studio import IS_CONTROL, LinkedStudio, generate_bytes, get_name
 
-
-class LinkedStudio(Studio):
-    """The last origin reaches the others only through `peer_links`."""
-
-    def __init__(self):
-        self.network = create_network()
-        self.origins = first, second, third = self.network.add_origins(3)
-        first.settings["peer"] = [second.address]
-        self.peer_links = [self.network.connect_daemons(third, peer, 100, 2) for peer in (first, second)]
-        for origin in self.origins:
-            origin.start_process()
-        self.router = self.network.start_router("edge", [first, second])
-        wait_until_ready(*self.origins)
-
-
-studio = LinkedStudio()
+studio = LinkedStudio(rtt_ms=2)
 channel = get_name("stable")
 studio.publish_tree("beta", {"game": generate_bytes(1)})
 studio.publish_tree("1.0", {"game": generate_bytes(2)}, "--embargo")

@@ -1,7 +1,8 @@
 """Detects this fault: a procedure of docs/name-history.md loses an acknowledged change.
 
 Beside running publishes and unpublishes, stores are restored from backups that tar, cp and rsync made of the
-running origins. Then an origin is added, every disk is replaced, and the oldest origin is retired.
+running origins, and one from a snapshot that is marked. Then an origin is added, every disk is replaced, and
+the oldest origin is retired.
 
 Expected: each origin alone serves every published name, and no withdrawn one. ORIGIN_COUNT selects the number
 of origins, 3 by default.
@@ -66,6 +67,19 @@ for command, origin in zip(BACKUP_COMMANDS, itertools.cycle(origins)):
     shutil.move("backup", origin.store)
     origin.start_process()
     finish_step()
+
+snapshot_origin = origins[-1]
+stop_daemon(snapshot_origin)
+shutil.copytree(snapshot_origin.store, "snapshot")
+snapshot_origin.start_process()
+finish_step()
+finish_step()
+stop_daemon(snapshot_origin)
+shutil.rmtree(snapshot_origin.store)
+shutil.move("snapshot", snapshot_origin.store)
+shutil.rmtree(snapshot_origin.store / "fingerprint")
+snapshot_origin.start_process()
+finish_step()
 
 added_origin.settings["origin-count"] = ORIGIN_COUNT + 1
 added_origin.start_process()

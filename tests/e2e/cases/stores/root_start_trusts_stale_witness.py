@@ -13,21 +13,9 @@ from pathlib import Path
 
 from harness import NAME, create_network, hash_file, report_result, require_success, run_tool
 from operations import IS_CONTROL, run_fetch, run_studio_command, stop_daemon, wait_until_ready
-from origin_support import start_mesh
+from origin_support import copy_image, mount_image, start_mesh
 
 SERVICE_USER_ID = 65534
-
-
-def mount_image():
-    run_tool(f"mount --no-mtab -o loop disk.img {restored.directory}")
-
-
-def copy_image(source_path, destination_path):
-    """Stops the origin, and copies its disk image while that is not mounted."""
-    stop_daemon(restored)
-    run_tool(f"umount --no-mtab {restored.directory}")
-    run_tool(f"cp --sparse=always {source_path} {destination_path}")
-    mount_image()
 
 
 def create_service_launcher():
@@ -50,7 +38,7 @@ origins = restored, holder, lagging = network.add_origins(3)
 restored.binary = service_launcher = create_service_launcher()
 run_tool("truncate --size 64M disk.img")
 run_tool("mkfs.ext4 -q disk.img")
-mount_image()
+mount_image(restored)
 os.chown(restored.directory, SERVICE_USER_ID, SERVICE_USER_ID)
 start_mesh(origins)
 require_success(run_studio_command(network.binary, origins, "publish", network.create_source(1000), "/other"))
@@ -59,7 +47,7 @@ restored.binary = network.binary
 restored.start_process()
 wait_until_ready(restored)
 time.sleep(0.5)
-copy_image("disk.img", "snapshot.img")
+copy_image(restored, "disk.img", "snapshot.img")
 restored.binary = service_launcher
 restored.start_process()
 wait_until_ready(restored)
@@ -68,7 +56,7 @@ stop_daemon(lagging)
 first_source, second_source = network.create_source(100_000), network.create_source(100_000)
 require_success(run_studio_command(network.binary, [restored, holder], "publish", first_source, NAME))
 stop_daemon(holder)
-copy_image("snapshot.img", "disk.img")
+copy_image(restored, "snapshot.img", "disk.img")
 restored.binary = service_launcher if IS_CONTROL else network.binary
 restored.start_process()
 lagging.start_process()

@@ -1,4 +1,4 @@
-"""Detects this fault: detects this fault: after one snapshot restore and one disk replacement among three
+"""Detects this fault: after one snapshot restore and one disk replacement among three
 origins, channel versions do not skip ahead, so a console refuses every new target.
 
 Expected: the console installs the new target. With CONTROL=1, STORE/fingerprint of origin 0 is deleted.
@@ -8,20 +8,9 @@ import shutil
 
 from harness import create_network, report_result, require_success, run_tool
 from operations import IS_CONTROL, run_fetch, run_studio_command, stop_daemon, wait_until_ready
-from origin_support import start_mesh
+from origin_support import copy_image, mount_image, start_mesh
 
 CHANNEL = "/game/stable"
-
-
-def mount_image():
-    run_tool(f"mount --no-mtab -o loop disk.img {origins[0].directory}")
-
-
-def copy_image(source_path, destination_path):
-    stop_daemon(origins[0])
-    run_tool(f"umount --no-mtab {origins[0].directory}")
-    run_tool(f"cp --sparse=always {source_path} {destination_path}")
-    mount_image()
 
 
 def set_channel(target):
@@ -32,12 +21,12 @@ network = create_network()
 origins = network.add_origins(3)
 run_tool("truncate --size 64M disk.img")
 run_tool("mkfs.ext4 -q disk.img")
-mount_image()
+mount_image(origins[0])
 start_mesh(origins)
 for name in ("/game/1", "/game/2", "/game/3"):
     require_success(run_studio_command(network.binary, origins, "publish", network.create_source(1000), name))
 set_channel("/game/1")
-copy_image("disk.img", "snapshot.img")
+copy_image(origins[0], "disk.img", "snapshot.img")
 origins[0].start_process()
 wait_until_ready(*origins)
 stop_daemon(origins[2])
@@ -47,7 +36,7 @@ require_success(run_fetch(network.binary, origins[:2], CHANNEL, "output"))
 
 stop_daemon(origins[1])
 shutil.rmtree(origins[1].store)
-copy_image("snapshot.img", "disk.img")
+copy_image(origins[0], "snapshot.img", "disk.img")
 if IS_CONTROL:
     shutil.rmtree(origins[0].store / "fingerprint")
 for origin in (origins[0], origins[2], origins[1]):
