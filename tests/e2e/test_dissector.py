@@ -47,7 +47,8 @@ def test_tshark_decodes_redirects_and_address_challenges(network):
                              listen=f"0.0.0.0:{port}", namespace=namespace)
 
     def has_captured(condition):
-        network.fetch_content(content, ["127.0.0.2:6363"], namespace=namespace)
+        path = f"127.0.0.2:6363,cache={network.make_path('routers')}"
+        network.fetch_content(content, [path], namespace=namespace)
         return capture.read_fields("frame", display_filter=f"rankcast.{condition}")
 
     for condition in ["refusal_reason == 4 && rankcast.referral", "accepts_redirect == 1", "type == 9"]:
