@@ -1,13 +1,13 @@
-# Open: `prefetch --all` ignores a peer whose name does not resolve
+# `prefetch --all` ignored a peer whose name does not resolve
 
 Case `prefetch_ignores_unresolved_peer`, found by an independent model tester (operator's tools).
 
-**Symptom.** If a router and its DNS record are gone, and its neighbor has restarted, `prefetch --all` exits 0.
+**Symptom.** If a router and its DNS record were gone, and its neighbor had restarted, `prefetch --all` exited 0.
 
 **Cause.** A node reports its unconnected peers by address, and this one has none.
 
-**Fix.** Open. The report would need the host name, which its message lacks. `--inventory` avoids the fault.
+**Fix.** It reports one silent node without an address for all such peers. The message has no field for a host name, which the node's log has.
 
-**Cost.** None.
+**Cost.** An obsolete name in `peer` gives exit 3, as an obsolete address does. `--inventory` avoids that.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

@@ -43,8 +43,8 @@ class RouterService final : public DaemonService {
 
   Node& get_node(size_t worker_index) override { return router_->get_worker(worker_index); }
   void shut_down(size_t worker_index) override { router_->get_worker(worker_index).shut_down(); }
-  void set_peers(const std::vector<SocketAddress>& peers, size_t /*unresolved_count*/) override {
-    router_->set_peers(peers);
+  void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) override {
+    router_->set_peers(peers, unresolved_count);
   }
   void set_trust_store(const TrustStore& trust_store) override { router_->set_trust_store(trust_store); }
   nlohmann::json get_status() override { return router_->get_status(); }

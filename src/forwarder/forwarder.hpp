@@ -23,7 +23,7 @@ class Forwarder final : private RoutingDelegate {
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] RoutingAgent& get_routing_agent() { return routing_; }
-  [[nodiscard]] const RolloutMonitor& get_rollout_monitor() const { return rollout_; }
+  [[nodiscard]] RolloutMonitor& get_rollout_monitor() { return rollout_; }
   [[nodiscard]] nlohmann::json get_status() const;
   void collect_metrics(MetricList& metrics) const;
 

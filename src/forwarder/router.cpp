@@ -95,7 +95,8 @@ size_t Router::get_worker_count() const { return state_->workers.size(); }
 
 RouterWorker& Router::get_worker(size_t worker_index) const { return *state_->workers.at(worker_index); }
 
-void Router::set_peers(const std::vector<SocketAddress>& peers) {
+void Router::set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) {
+  state_->forwarder->get_rollout_monitor().set_unresolved_peer_count(unresolved_count);
   state_->forwarder->get_routing_agent().set_peers(peers);
 }
 

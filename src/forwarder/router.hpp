@@ -39,7 +39,7 @@ class Router {
   [[nodiscard]] RouterWorker& get_worker(size_t worker_index) const;
 
   /// Replaces the configured neighbors.
-  void set_peers(const std::vector<SocketAddress>& peers);
+  void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count = 0);
   void set_trust_store(const TrustStore& trust_store);
 
   /// Changes the capacity of the memory cache, and evicts what no longer fits.

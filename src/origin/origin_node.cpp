@@ -254,6 +254,7 @@ Duration OriginNode::get_max_input_delay() const {
 
 void OriginNode::set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) {
   implementation_->membership_.set_unresolved_peer_count(unresolved_count);
+  implementation_->surveys_.set_unresolved_peer_count(unresolved_count);
   implementation_->options_.peers = peers;
   implementation_->routing_.set_peers(peers);
 }

@@ -44,6 +44,7 @@ std::vector<NodeDescription> KnownNeighbors::list_unconnected_nodes(TimePoint no
     if (face.is_outgoing && face.state == FaceState::kConnecting)
       nodes.push_back({.address = face.path.remote});
   }
+  if (unresolved_peer_count_ > 0) nodes.emplace_back();
   return nodes;
 }
 

@@ -18,6 +18,8 @@ class KnownNeighbors final : private FaceListener {
     return connected_nodes_;
   }
 
+  void set_unresolved_peer_count(size_t count) { unresolved_peer_count_ = count; }
+
   /// Returns the neighbors that were lost in the last hour, and the configured peers without a session.
   [[nodiscard]] std::vector<NodeDescription> list_unconnected_nodes(TimePoint now) const;
 
@@ -34,6 +36,7 @@ class KnownNeighbors final : private FaceListener {
   FaceTable* faces_;
   std::map<FaceId, NodeDescription> connected_nodes_;
   std::deque<LostNode> lost_nodes_;
+  size_t unresolved_peer_count_ = 0;  ///< Of configured peers whose names have no address.
 };
 
 }  // namespace rankcast

@@ -87,6 +87,7 @@ std::optional<RolloutMessage> read_rollout_message(ByteReader& reader) {
 }  // namespace
 
 std::string NodeDescription::get_label() const {
+  if (*this == NodeDescription()) return "a peer whose name does not resolve";
   return name.empty() || name == kSelfEnrolledName ? address.to_string() : name;
 }
 

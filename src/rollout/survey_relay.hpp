@@ -28,6 +28,8 @@ class SurveyRelay final : private FaceListener {
     forward_request(now, request, std::nullopt, std::move(send_reply));
   }
 
+  void set_unresolved_peer_count(size_t count) { neighbors_.set_unresolved_peer_count(count); }
+
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
   void collect_metrics(MetricList& metrics) const { metrics.add_drop_counter("survey", drop_count_); }

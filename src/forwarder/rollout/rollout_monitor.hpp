@@ -16,6 +16,7 @@ class RolloutMonitor {
   RolloutMonitor(FaceTable& faces, const Catalog& catalog, const ContentStore& store,
                  const DiskCache* disk_cache, const LoadMeter& load_meter, PrefetchService& prefetch_service);
 
+  void set_unresolved_peer_count(size_t count) { relay_.set_unresolved_peer_count(count); }
   void add_report(TimePoint now, const FetchReportMessage& message);
   void add_sample(TimePoint now, const StarvationSample& sample);
 
