@@ -11,6 +11,11 @@ namespace rankcast {
 /// A grant has no reason, so that field holds its channel names. No name contains this character.
 constexpr char kChannelNameSeparator = '@';
 
+/// VoteResult::conflicting_number follows this text in a further content ID, which release 968c958 ignores.
+/// That release takes any `promised_round` as the round of its running ballot.
+constexpr std::string_view kConflictMarker = "rankcast conflict number";
+static_assert(kConflictMarker.size() + sizeof(uint64_t) == kDigestBytes);
+
 std::string_view to_string(VoterState state) {
   constexpr std::array kNames{"empty", "incomplete", "intact", "current"};
   return kNames.at(static_cast<size_t>(state));
@@ -92,9 +97,15 @@ void write_vote_result(ByteWriter& writer, const VoteResult& result) {
       result.channel_names.empty()
           ? result.reason
           : fmt::to_string(fmt::join(result.channel_names, std::string(1, kChannelNameSeparator))));
-  writer.write_varint(result.outcome == VoteOutcome::kGranted ? result.conflicting_number
-                                                              : result.promised_round);
-  write_list(writer, result.stored_content_ids,
+  writer.write_varint(result.promised_round);
+  std::vector<ContentId> content_ids = result.stored_content_ids;
+  if (result.conflicting_number != 0) {
+    Bytes bytes(kConflictMarker.begin(), kConflictMarker.end());
+    ByteWriter(bytes).write_integer(result.conflicting_number);
+    content_ids.resize(std::min(content_ids.size(), kMaxStoredContentIds - 1));
+    std::ranges::copy(bytes, content_ids.emplace_back().bytes.begin());
+  }
+  write_list(writer, content_ids,
              [](ByteWriter& output, const ContentId& content_id) { output.write_bytes(content_id.bytes); });
   write_optional(writer, result.sealed_key, std::mem_fn(&ByteWriter::write_bytes));
 }
@@ -106,7 +117,13 @@ VoteResult read_vote_result(ByteReader& reader) {
                               [](ByteReader& input) { return ContentId{input.read_array<kDigestBytes>()}; }),
                     read_optional(reader, std::mem_fn(&ByteReader::read_array<kSealedKeyBytes>))};
   if (result.outcome != VoteOutcome::kGranted) return result;
-  result.conflicting_number = std::exchange(result.promised_round, 0);
+  if (std::vector<ContentId>& content_ids = result.stored_content_ids; !content_ids.empty()) {
+    ByteReader last_id(content_ids.back().bytes);
+    if (std::ranges::equal(last_id.read_bytes(kConflictMarker.size()), as_byte_span(kConflictMarker))) {
+      result.conflicting_number = last_id.read_integer<uint64_t>();
+      content_ids.pop_back();
+    }
+  }
   const std::string text = std::exchange(result.reason, {});
   for (const auto part : std::views::split(text, kChannelNameSeparator))
     result.channel_names.emplace_back(part.begin(), part.end());

@@ -124,6 +124,7 @@ void Replicator::start_jobs(TimePoint now) {
       continue;
     }
     if (job.retry_time == TimePoint{} && is_disputed(job)) job.retry_time = now + kHolderReportDelay;
+    warn_of_missing_neighbor(job);
     // A repair uses whichever name of the content is still served.
     const ContentId& content_id = job.manifest->content_id;
     const auto manifest = job.is_repair ? inventory_->find_served_manifest(content_id) : job.manifest;
@@ -138,6 +139,16 @@ void Replicator::start_jobs(TimePoint now) {
     running_jobs_[key] = {job, std::move(handle), inventory_->find_entry(get_reference(*manifest)), 0, now};
     waiting = waiting_jobs_.erase(waiting);
   }
+}
+
+void Replicator::warn_of_missing_neighbor(const Job& job) {
+  if (has_warned_of_neighbor_ || job.is_repair || is_trusted(job) ||
+      routing_->list_remote_origins().empty() || !routing_->list_origin_faces().empty())
+    return;
+  has_warned_of_neighbor_ = true;
+  spdlog::warn(
+      "cannot copy {}: its key is not trusted, so no router forwards it; add another origin as a --peer",
+      job.manifest->name);
 }
 
 bool Replicator::poll_job(TimePoint now, RunningJob& running) {

@@ -53,6 +53,7 @@ class Replicator {
   [[nodiscard]] bool is_disputed(const Job& job) const;
   [[nodiscard]] bool can_start_job(TimePoint now, const Job& job) const;
   void start_jobs(TimePoint now);
+  void warn_of_missing_neighbor(const Job& job);
 
   /// Returns true if the job has ended.
   bool poll_job(TimePoint now, RunningJob& running);
@@ -68,6 +69,7 @@ class Replicator {
   std::map<ContentReference, Job> waiting_jobs_;
   std::map<ContentReference, RunningJob> running_jobs_;
   TimePoint next_start_time_;
+  bool has_warned_of_neighbor_ = false;
   uint64_t replication_count_ = 0;
   uint64_t repair_count_ = 0;
   uint64_t failure_count_ = 0;

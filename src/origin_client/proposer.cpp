@@ -129,7 +129,8 @@ void Proposer::handle_refusals(TimePoint now) {
     if (result.outcome == VoteOutcome::kUntrusted) ++untrusting_count;
     if (result.outcome == VoteOutcome::kGranted) ++grant_count;
     is_outdated |= result.outcome == VoteOutcome::kOutdated;
-    ballot_.round = std::max(ballot_.round, result.promised_round);
+    if (result.outcome == VoteOutcome::kOutdated)
+      ballot_.round = std::max(ballot_.round, result.promised_round);
   }
   // The next prepare shows whether the origins are split; see get_skipped_number().
   is_outdated |= options_.is_channel_set && phase_ == Phase::kAccepting && call_->have_all_answered() &&

@@ -24,13 +24,6 @@ void warn_if_switch_is_replaced(const PublisherContext& context, const NameRecor
 
 ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
                                const ContentReference& target, const RecordSet& target_records) {
-  if (context.origins.size() < kRequiredStoreCount) {
-    throw CommandError(
-        context.address_count < kRequiredStoreCount
-            ? Error{ErrorCode::kInvalidArgument,
-                    "2 origins must store the switch; repeat --origin for each origin"}
-            : Error{ErrorCode::kUnavailable, "2 origins must store the switch, but DNS has resolved only 1"});
-  }
   const RecordSet records =
       run_name_change(
           context, make_switch_cancellation_request(channel_name, get_unix_timestamp(), context.private_key))
@@ -146,10 +139,17 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
   const RecordSet target_records = look_up_target(context, target);
   const auto manifest = target_records.find_manifest(target);
   const std::optional<std::string> scheduled_name = switch_query.get();
+  const bool is_scheduled = manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease;
+  if (is_scheduled && context.origins.size() < kRequiredStoreCount) {
+    throw CommandError(
+        context.address_count < kRequiredStoreCount
+            ? Error{ErrorCode::kInvalidArgument,
+                    "2 origins must store the switch; repeat --origin for each origin"}
+            : Error{ErrorCode::kUnavailable, "2 origins must store the switch, but DNS has resolved only 1"});
+  }
   if (scheduled_name.value_or(target.name) != target.name)
     warn_of_cancelled_switch(context, channel_name, *scheduled_name);
-  if (manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease)
-    return schedule_switch(context, channel_name, target, target_records);
+  if (is_scheduled) return schedule_switch(context, channel_name, target, target_records);
   bool has_switch = false;
   ChannelOutcome outcome =
       switch_channel(context, channel_name, get_reference(*manifest), target_records, has_switch);
