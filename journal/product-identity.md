@@ -44,6 +44,10 @@ An independent model tester found eight faults within 20 minutes, six of them re
 | `release_candidate_outranks_its_release`, `rollback_with_base_keeps_added_tool` | "The same programs" refused each version that adds a tool | A changed program suffices |
 | `added_paths_detach_game_of_earlier_release` | The rule for a version that covers its predecessor was gone | It is back for records without a name, which no later fetch can request |
 
+Fetches by name between branches of one product also left old files, which the promise check reports. In 2,700 pairs from that check's generator, with 40% of the
+versions on a new branch, 13% were installed side by side. A changed program now suffices with any path that `--base` has recorded, unless the version has dropped
+more bytes than it shares, as an expansion of a game has. That leaves 0.4% of 6,750 pairs (simulated with a model of the rules).
+
 ## What remains
 
 - `version_without_base_keeps_stale_file`: `app/1` and `app/2` with a common readme equal `dlc/1001` and `dlc/1002` with a common license, up to renaming. Any rule

@@ -44,10 +44,13 @@ Result<> write_record_file(FileSystem& file_system, const std::filesystem::path&
 Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::string& name) {
+  const auto file_names = file_system.list_directory(directory);
+  if (!file_names && (file_names.error().file_cause == FileErrorCause::kTransient ||
+                      file_names.error().file_cause == FileErrorCause::kDamagedData))
+    return tl::unexpected(file_names.error());
   std::vector<NameRecord> records;
-  // A directory that cannot be listed fails save_channel_record(), and concerns no other fetch.
-  for (const std::string& file_name :
-       file_system.list_directory(directory).value_or(std::vector<std::string>())) {
+  // Any other cause also fails save_channel_record(), and concerns no other fetch.
+  for (const std::string& file_name : file_names.value_or(std::vector<std::string>())) {
     if (!file_name.starts_with(get_file_prefix(name))) continue;
     Bytes bytes(kMaxChannelRecordBytes);
     const Result<size_t> size_bytes =

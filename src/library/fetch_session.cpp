@@ -138,6 +138,8 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
 FetchSession::~FetchSession() try {
   executor_.stop_threads();
   if (output_) output_->remove_unused_staging();
+  // The outcome is delivered only after the removal of a preload, which can take seconds.
+  if (reports_displaced_paths_) clear_displacement_log(file_system_, changed_output_path_);
   output_.reset();  // It has the locks.
   if (obsolete_scope_) {
     std::ignore = remove_partial_fetch(file_system_, changed_output_path_,
@@ -194,8 +196,10 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};
   if (mode_ == Mode::kInspect) return {.info = make_name_info(*node.get_manifest(), summary_)};
-  if (mode_ == Mode::kInstall || mode_ == Mode::kStage)
-    displaced_paths_ = take_displaced_paths(file_system_, changed_output_path_, std::move(displaced_paths_));
+  if (mode_ == Mode::kInstall || mode_ == Mode::kStage) {
+    displaced_paths_ = list_displaced_paths(file_system_, changed_output_path_, std::move(displaced_paths_));
+    reports_displaced_paths_ = true;
+  }
   const std::string differences = verification_.describe_differences();
   if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_};
   Outcome outcome{Status::kMismatch,

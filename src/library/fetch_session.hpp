@@ -48,6 +48,7 @@ class FetchSession {
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
+  bool reports_displaced_paths_ = false;  ///< The destructor then clears their log.
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
 

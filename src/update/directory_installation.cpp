@@ -224,6 +224,7 @@ class DirectoryInstallation final : public Installation {
       return drop_staged_version();
     if (!defers_commit_ || !deferred_commit_) return {};
     const auto& [plan, index] = *deferred_commit_;
+    if (!plan.has_changes()) return {};
     const ProductRecord record = make_product_record(plan.product_keys, index);
     if ((products_.own_product && inherits_product_keys(record.keys, *products_.own_product)) ||
         find_replaced_product({&record, 1}, {plan_.name, requested_name_}, *index_) ||

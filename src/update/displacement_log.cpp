@@ -25,7 +25,7 @@ void log_displacement(const StateDirectory& state, const std::filesystem::path& 
   if (status->size_bytes == 0) std::ignore = file_system.sync_directory(state.get_path());
 }
 
-std::vector<std::string> take_displaced_paths(FileSystem& file_system,
+std::vector<std::string> list_displaced_paths(FileSystem& file_system,
                                               const std::filesystem::path& output_path,
                                               std::vector<std::string> reported_paths) {
   const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
@@ -39,7 +39,20 @@ std::vector<std::string> take_displaced_paths(FileSystem& file_system,
         known_paths.insert(path).second)
       reported_paths.push_back(path.string());
   }
-  std::ignore = file_system.remove_file(state_path / kDisplacementLogName);
+  return reported_paths;
+}
+
+void clear_displacement_log(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path path =
+      StateDirectory::find_path(file_system, output_path) / kDisplacementLogName;
+  if (file_system.get_link_status(path).value_or(std::nullopt)) std::ignore = file_system.remove_file(path);
+}
+
+std::vector<std::string> take_displaced_paths(FileSystem& file_system,
+                                              const std::filesystem::path& output_path,
+                                              std::vector<std::string> reported_paths) {
+  reported_paths = list_displaced_paths(file_system, output_path, std::move(reported_paths));
+  clear_displacement_log(file_system, output_path);
   return reported_paths;
 }
 

@@ -123,6 +123,19 @@ class FileOverlap {
     return installed_.retired_count + version_.retired_count > 0 && has_common_majority();
   }
 
+  /// For versions on different branches, whose bases explain only some of the missing paths. An expansion
+  /// with its game as `--base` retires more bytes than it shares.
+  [[nodiscard]] bool has_common_history(const ProductRecord& record, const FileTable& retired_files) const {
+    if (!has_changed_program() || retired_files.get_stream_size() >= version_.common_bytes) return false;
+    const bool has_retired_path =
+        installed_.retired_count + version_.retired_count > 0 ||
+        std::ranges::any_of(retired_files.get_entries(), [&](const TreeEntry& entry) {
+          return record.retired_files.contains(entry.get_path());
+        });
+    const bool have_both_retired = !record.retired_files.empty() && !retired_files.get_entries().empty();
+    return has_retired_path && (have_both_retired || has_common_fraction(2));
+  }
+
   /// Returns whether the later of two versions only adds paths. `--base` then records nothing.
   [[nodiscard]] bool only_adds_paths(bool is_version_later) const {
     return (is_version_later ? installed_ : version_).is_contained() &&
@@ -207,7 +220,10 @@ bool has_numbered_name(const ProductRecord& record, const ProductRequest& reques
 bool is_derived_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
   const FileOverlap overlap(record, index);
   return has_numbered_name(record, request, [&](const std::string& /*other_name*/, bool has_common_pattern) {
-    if (has_common_pattern) return overlap.has_lineage() || overlap.has_partial_lineage();
+    if (has_common_pattern) {
+      return overlap.has_lineage() || overlap.has_partial_lineage() ||
+             overlap.has_common_history(record, index.retired_files);
+    }
     return overlap.has_lineage() && overlap.keeps_or_updates_programs() &&
            (overlap.has_common_executable() || overlap.has_common_majority());
   });

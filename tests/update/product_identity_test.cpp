@@ -196,6 +196,25 @@ TEST_F(ProductIdentityTest, ChannelOrBaseIdentifiesVersionsWithFewCommonPaths) {
   }
 }
 
+TEST_F(ProductIdentityTest, BranchesOfOneBaseReplaceEachOtherUnlikeItsExpansions) {
+  const auto make_tree = [](char label, size_t program_bytes) {
+    return Snapshot{{"game", make_program(std::string(program_bytes, label))},
+                    {fmt::format("{}.pak", label), make_pak(label)}};
+  };
+  const Version base = publish_product("/game/1", make_tree('a', 50'000));
+  const Snapshot left = make_tree('b', 50'000);
+  const Snapshot right = make_tree('c', 50'000);
+  expect_same_product(publish_product("/game/2", left, {base}), left,
+                      publish_product("/game/3", right, {base}), right);
+
+  remove_output();
+  ASSERT_TRUE(install_version(publish_product("/dlc/1001", make_tree('b', 20'000), {base})));
+  Snapshot both = make_tree('c', 20'000);
+  const Version expansion = publish_product("/dlc/1002", both, {base});
+  both.merge(make_tree('b', 20'000));
+  expect_installation(expansion, make_directory_snapshot(both));
+}
+
 TEST_F(ProductIdentityTest, ExpansionThatAddsNoPathKeepsTheGame) {
   Snapshot textures;
   for (uint64_t index = 0; index < 4; ++index) textures[fmt::format("{}.dds", index)] = make_pak(index);
