@@ -90,6 +90,16 @@ void remove_unused_name_aliases(const PublisherContext& context, const std::stri
   remove_internal_names(context, aliases);
 }
 
+void sign_internal_name(const PublisherContext& context, const Manifest& manifest, uint64_t timestamp) try {
+  run_name_change(context.copy_without_handlers(),
+                  make_signing_request(manifest, timestamp, context.private_key));
+} catch (const CommandError& error) {
+  // A key that is trusted for a version need not be trusted for its bases.
+  if (error.get_code() != ErrorCode::kNotFound &&
+      (error.get_code() != ErrorCode::kUntrusted || manifest.is_alias()))
+    throw;
+}
+
 }  // namespace
 
 std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents) {
@@ -137,8 +147,8 @@ void run_with_temporary_name(const PublisherContext& context, const Manifest& ve
   const Digest digest =
       compute_hmac(context.private_key.bytes, as_byte_span("rankcast temporary name " + prefix));
   Manifest copy = version;
-  copy.name = get_or_throw(
-      parse_name(fmt::format("{}/{}", prefix, format_hex(ByteSpan(digest).first(kComponentBytes)))));
+  copy.name =
+      get_or_throw(parse_name(append_name_digest(prefix + '/', ByteSpan(digest).first(kComponentBytes))));
   copy.embargo.reset();
   try {
     publish_alias(context, copy, {});
@@ -168,16 +178,17 @@ void sign_internal_names(const PublisherContext& context, std::vector<Manifest> 
     return manifest.publisher_key == public_key;
   });
   run_concurrently(context, manifests, [&](const Manifest& manifest) {
-    try {
-      run_name_change(context.copy_without_handlers(),
-                      make_signing_request(manifest, manifest.timestamp, context.private_key));
-    } catch (const CommandError& error) {
-      // A key that is trusted for a version need not be trusted for its bases.
-      if (error.get_code() != ErrorCode::kNotFound &&
-          (error.get_code() != ErrorCode::kUntrusted || manifest.is_alias()))
-        throw;
-    }
+    sign_internal_name(context, manifest, manifest.timestamp);
   });
+}
+
+void set_internal_timestamps(const PublisherContext& context, std::vector<Manifest> manifests,
+                             uint64_t timestamp) {
+  std::erase_if(manifests, [public_key = derive_public_key(context.private_key)](const Manifest& manifest) {
+    return manifest.publisher_key != public_key;
+  });
+  run_concurrently(context, manifests,
+                   [&](const Manifest& manifest) { sign_internal_name(context, manifest, timestamp); });
 }
 
 void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases) {

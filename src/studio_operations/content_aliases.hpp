@@ -30,6 +30,11 @@ void remove_internal_names(const PublisherContext& context, std::span<const Mani
 /// Signs each of these aliases, rollback deltas or waypoint records that has another key than `context`.
 void sign_internal_names(const PublisherContext& context, std::vector<Manifest> manifests);
 
+/// Assigns these rollback deltas or waypoint records to the version with `timestamp`. It skips those of
+/// other keys, because consoles need not trust the key of `context`.
+void set_internal_timestamps(const PublisherContext& context, std::vector<Manifest> manifests,
+                             uint64_t timestamp);
+
 /// Removes those of `aliases` whose version is not published, after it has cancelled any publish of that
 /// version.
 void remove_unused_aliases(const PublisherContext& context, std::span<const Manifest> aliases);

@@ -64,9 +64,15 @@ void repair_chain(const PublisherContext& context, const VersionGraph& graph, co
 /// No console has a version that was never released, so its rollback deltas are useless. A released one can
 /// have been the only connection between its bases and its successors.
 void disconnect_version(const PublisherContext& context, const VersionGraph& graph, const Manifest& version) {
-  if (version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp() &&
-      !graph.may_share_outgoing_contents(version))
+  const bool is_cancelled =
+      version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp();
+  if (const Manifest* other = graph.find_version_with_shared_deltas(version)) {
+    // The deltas of a released version must survive a cancellation of `other`.
+    if (is_cancelled || !other->is_embargoed())
+      set_internal_timestamps(context, graph.list_outgoing_contents(version), other->timestamp);
+  } else if (is_cancelled) {
     remove_internal_names(context, graph.list_outgoing_contents(version));
+  }
   for (const auto& [base, successor] : graph.list_broken_chains(version))
     repair_chain(context, graph, *base, *successor);
 }

@@ -82,12 +82,16 @@ bool VersionGraph::has_public_successor(const Manifest& version) const {
 
 // Two names of one single file have the same deltas, which have the timestamp of only one of them. Versions
 // with the same public bases have equal bases records.
-bool VersionGraph::may_share_outgoing_contents(const Manifest& version) const {
+const Manifest* VersionGraph::find_version_with_shared_deltas(const Manifest& version) const {
   const std::optional<ContentId> record_id = find_bases_record_id(version);
-  return record_id && std::ranges::any_of(versions_, [&](const Manifest& other) {
-           return other.name != version.name && list_bases(other).empty() &&
-                  find_bases_record_id(other) == record_id;
-         });
+  if (!record_id) return nullptr;
+  const Manifest* result = nullptr;
+  for (const Manifest& other : versions_) {
+    if ((result == nullptr || result->is_embargoed()) && other.name != version.name &&
+        list_bases(other).empty() && find_bases_record_id(other) == record_id)
+      result = &other;
+  }
+  return result;
 }
 
 std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
@@ -112,11 +116,19 @@ std::vector<Manifest> VersionGraph::list_internal_names(const Manifest& version)
 
 std::vector<std::pair<const Manifest*, const Manifest*>> VersionGraph::list_broken_chains(
     const Manifest& version) const {
+  // A second name of its file can have taken its deltas. An equal bases record shows the same bases.
+  const Manifest* delta_source = &version;
+  if (const auto record_id = find_bases_record_id(version); record_id && list_bases(version).empty()) {
+    const auto other = std::ranges::find_if(versions_, [&](const Manifest& candidate) {
+      return !list_bases(candidate).empty() && find_bases_record_id(candidate) == record_id;
+    });
+    if (other != versions_.end()) delta_source = &*other;
+  }
   std::vector<std::pair<const Manifest*, const Manifest*>> chains;
   for (const Manifest& successor : versions_) {
     if (!is_successor(successor, version)) continue;
     for (const Manifest& base : versions_) {
-      if (is_successor(version, base) && !is_successor(successor, base))
+      if (&base != &successor && is_successor(*delta_source, base) && !is_successor(successor, base))
         chains.emplace_back(&base, &successor);
     }
   }

@@ -19,8 +19,9 @@ class VersionGraph {
   /// The same, for a delta or a route.
   [[nodiscard]] std::vector<const Manifest*> list_route_targets(const VersionIdentity& source) const;
 
-  /// Returns whether another published version can need the result of list_outgoing_contents().
-  [[nodiscard]] bool may_share_outgoing_contents(const Manifest& version) const;
+  /// Returns another version that can need the result of list_outgoing_contents(), preferably a public one,
+  /// or nullptr.
+  [[nodiscard]] const Manifest* find_version_with_shared_deltas(const Manifest& version) const;
 
   /// Returns the deltas and records that lead from an installation of `version` to other versions.
   [[nodiscard]] std::vector<Manifest> list_outgoing_contents(const Manifest& version) const;

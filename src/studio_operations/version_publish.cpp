@@ -38,6 +38,7 @@ void check_version_published(const PublisherContext& context, const ContentRefer
 /// everything that belongs to the version to the new key.
 void finish_repeated_publish(const PublisherContext& context, const Manifest& previous,
                              Manifest& version) try {
+  version.embargo = previous.embargo;  // As in the vote. The version can be released already.
   const bool is_tree = previous.format == ContentFormat::kTree;
   const VersionGraph graph(is_tree ? list_manifests(context, "/")
                                    : list_aliases(context, get_reference(version)));

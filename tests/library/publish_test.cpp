@@ -429,6 +429,29 @@ TEST_F(PublishLibraryTest, CancelledNameKeepsTheRollbackDeltaOfAnEarlierNameWith
   EXPECT_EQ(list_names("/"), expected_names);
 }
 
+TEST_F(PublishLibraryTest, SharedRollbackDeltaGoesWithTheLastCancelledName) {
+  publisher.publish_version({write_file("first", "text"), "/file/1", {}, false, 1});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  for (const char* name : {"/file/2", "/file/3"})
+    publisher.publish_version({source_path, name, {"/file/1"}, true});
+  publisher.unpublish_name("/file/3");
+  EXPECT_THAT(list_names("/file/1"), testing::SizeIs(2));
+  publisher.unpublish_name("/file/2");
+  EXPECT_THAT(list_names("/"), testing::ElementsAre("/file/1"));
+}
+
+TEST_F(PublishLibraryTest, ChainThroughAFileWithASecondPublicNameIsFound) {
+  publisher.publish_version({write_file("first", "text"), "/file/1"});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  for (const char* name : {"/file/2", "/copy"}) publisher.publish_version({source_path, name, {"/file/1"}});
+  publisher.publish_version({write_file("third", "third text"), "/file/3", {"/file/2"}});
+  const VersionGraph graph(list_manifests(make_context(), "/"));
+  const auto chains = graph.list_broken_chains(list_manifests(make_context(), "/file/2").at(0));
+  ASSERT_THAT(chains, testing::SizeIs(1));
+  EXPECT_EQ(chains[0].first->name, "/file/1");
+  EXPECT_EQ(chains[0].second->name, "/file/3");
+}
+
 TEST(AliasManifestTest, ManyRangesAreSplitOverValidManifests) {
   Manifest content{.size_bytes = kMaxContentBytes, .alias_generations = GenerationSet()};
   for (GenerationIndex index = 1; index < 2000; ++index)
