@@ -10,4 +10,4 @@ Case `router_crash_during_scan_skips_rollback_delta`, found by an independent mo
 
 **Cost.** A console whose only router is away for more than 5 s still downloads whole frames.
 
-**Tests.** The case.
+**Tests.** The case, and `InterruptedFetchTest.LookupFailsOverToTheNextRouter`.

@@ -1,23 +1,42 @@
-# Open: some small fetches take more than twice as long in loss bursts
+# Small fetches took more than twice as long in loss bursts
 
 The loss sweeps showed it, and an independent model tester (routers) reproduced it as `small_fetch_exceeds_factor_two_in_burst_loss`.
 Fetches of 100 kB miss the cache, over two hops with 10% loss in bursts of 8 packets. The case permits 1 of 240 above twice the loss-free 0.24 s.
+Release 968c958 had 5, 7 and 3.
 
 ## Cause
 
-Such a fetch takes a few round trips, and a burst can cover a handshake, an Interest or a whole round of repairs ([small fetches](small-fetches.md)).
+Such a fetch takes a few round trips ([small fetches](small-fetches.md)). Our first attempt added 4 or 8 spare slices to repairs, measured 3 to 5 slow fetches, and gave up:
+240 runs cannot show the gain of a change that removes one of several causes. We then simulated the case's links with thousands of seeds, and printed every packet of the slowest runs:
 
-## What we tried
+1. A burst outlasted the 33 dense Hellos or their Challenges, and the backoff then took up to 12 times the loss-free time.
+2. A burst outlasted a series of 24 Control packets, or several series used up the budget. Each then cost a timeout.
+3. Single feedback packets were lost one after another, while the router had used up its first credit.
+4. A repair of a few slices fell into one burst, in two or three rounds.
 
-| Variant | Fetches of 240 above 2 | Largest ratio |
+## Fix
+
+Simulated. Each row includes the previous ones.
+
+| Change | Above 2 | Above 1.8 |
 |---|---|---|
-| Release 968c958 (the tester's runs) | 5, 7, 3 | 4.71 |
-| The present code | 8 | 2.68 |
-| Four spare slices per stripe in each repair to a client | 3, 5 | 2.20, 6.10 |
-| Eight, on every hop | 5 | 6.40 |
+| None | 26 of 2,000 | 72 |
+| Dense Hellos for 110 instead of 45 ms | 21 of 2,000 | 68 |
+| Series of 64 after a loss, and three times the budget | 10 of 2,000 | 43 |
+| 8 spare slices per stripe in the first repair, and 12 later | 5 of 2,000 | 22 |
+| Series of 48, and the first feedback packets are series too after a loss | 2 of 3,000 | 14 |
+| **Spares only after 5 consecutive lost slices, and the larger budget only for a client with loss** | 3 of 3,000 | 17 |
 
-Spare slices gave no gain beyond the noise, so we kept none. The remaining outliers are not traced.
+The last row keeps the rank waste under independent loss below 0.5%; unconditional spares wasted 16% of a single generation. Longer series before the first loss gained nothing above 2, and would cost every fetch.
+
+The feedback series first raised the packet rate during later outages from 1.35 to 1.66 times the steady rate. We blamed the SYN probes and then reconnecting sessions, both wrongly: the repeats
+counted towards the steady rate, which limits the probes. They no longer do.
+
+## Cost
+
+In this setting, a client sends 17 kB instead of 8 kB, and 3.6% of its slices are not innovative. Without loss, only a first connection with a round trip above 45 ms changes: it sends up to 43 more Hellos.
+A burst has no maximum length, so about 1 in 1,000 such fetches still exceeds the factor.
 
 ## Test
 
-The case, which is expected to fail.
+The case, `SmallFetchTest`, `LossBurstTest.HandshakeOutlastsSeventyLostHellos` and `RepeatPolicy.OnlyANewClientRepeatsItsFirstCreditAfterALoss`.

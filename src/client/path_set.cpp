@@ -29,6 +29,13 @@ constexpr double kTcpBudgetMargin = 0.2;
 /// packets in flight never exceed it.
 constexpr int kBudgetFeedbackDelays = 4;
 
+/// A stall sends SYN probes after this time, in which a handshake or a retransmission usually succeeds.
+constexpr Duration kSynProbeDelay = 1s;
+constexpr int kSynProbesPerUpdate = 2;
+
+/// Each probe can occupy an entry of a NAT.
+constexpr int kMaxSynProbeCount = 400;
+
 /// The deliveries of the paths of a fetch, or of the faces of a path.
 struct GoodputTotal {
   double goodput_pps = 0;
@@ -280,7 +287,8 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
   }
   if (!path.stall)
     path.stall = {.reconnect_time = now + initial_reconnect_delay_,
-                  .reconnect_delay = initial_reconnect_delay_};
+                  .reconnect_delay = initial_reconnect_delay_,
+                  .syn_probe_time = now + kSynProbeDelay};
   Stall& stall = *path.stall;
   stall.lost_packet_count += lost_packet_count;
   if (const Endpoint* router = path.table.find_main_endpoint();
@@ -288,11 +296,35 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
     stall.lost_packet_count = 0;
     stall.data_packet_count = 0;
   }
+  send_syn_probes(now, path);
   if (now < stall.reconnect_time) return;
   // A new session also loses its position in the queue of a busy router.
   stall.reconnect_delay *= 2;
   stall.reconnect_time = now + stall.reconnect_delay;
   path.table.reopen_faces(now);
+}
+
+// A loss burst lasts for a number of packets, and both kernels back off. More racing connections would end it
+// too, but after a partition they would all complete their handshakes.
+void PathSet::send_syn_probes(TimePoint now, Path& path) {
+  Stall& stall = *path.stall;
+  if (now < stall.syn_probe_time || stall.syn_probe_count >= kMaxSynProbeCount) return;
+  const TimePoint progress_time = path.table.get_progress_time();
+  const Endpoint* target = nullptr;
+  for (const Endpoint& endpoint : path.table.get_endpoints()) {
+    const bool has_delivered = endpoint.progress_time != TimePoint::min();
+    // Where UDP works, its Hellos end the burst.
+    if (!endpoint.is_tcp() && has_delivered && endpoint.progress_time + kPathIdleTime > progress_time) return;
+    if (!endpoint.is_open()) continue;
+    if (path.table.get_face(endpoint).state == FaceState::kUp) return;
+    // A referral can name any host.
+    if (target == nullptr && endpoint.is_tcp() && endpoint.progress_time == progress_time &&
+        (endpoint.is_listed || has_delivered))
+      target = &endpoint;
+  }
+  if (target == nullptr) return;
+  for (int count = 0; count < kSynProbesPerUpdate; ++count) faces_->send_syn_probe(target->face_id);
+  stall.syn_probe_count += kSynProbesPerUpdate;
 }
 
 /// Divides the rate limit in proportion to recent deliveries.

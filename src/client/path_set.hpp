@@ -70,6 +70,8 @@ class PathSet final : private FaceListener {
   struct Stall {
     TimePoint reconnect_time;
     Duration reconnect_delay{};
+    TimePoint syn_probe_time;  ///< Of the first one.
+    int syn_probe_count = 0;
     // Since the router was last silent.
     uint64_t lost_packet_count = 0;
     uint64_t data_packet_count = 0;
@@ -113,6 +115,7 @@ class PathSet final : private FaceListener {
   void update_drained_paths(TimePoint now);
   void update_path(TimePoint now, Path& path);
   void update_stall(TimePoint now, Path& path, uint64_t lost_packet_count);
+  void send_syn_probes(TimePoint now, Path& path);
   void update_rate_limits();
   void apply_rate_limit(const Path& path);
 

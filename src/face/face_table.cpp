@@ -233,6 +233,11 @@ void FaceTable::delay_connection_race(FaceId face_id, TimePoint start_time) {
   if (Face* face = implementation_->registry.find_face(face_id)) face->connection_race_time = start_time;
 }
 
+void FaceTable::send_syn_probe(FaceId face_id) {
+  if (const Face* face = implementation_->registry.find_face(face_id))
+    implementation_->tcp_endpoint.queue_syn_probe(face->info.path);
+}
+
 void FaceTable::close_face(FaceId face_id) {
   if (Face* face = implementation_->registry.find_face(face_id)) face->is_closing = true;
   implementation_->activate_session(face_id);

@@ -29,6 +29,12 @@ TEST_F(LossBurstTest, HandshakeOutlastsThirtyLostChallenges) {
   EXPECT_LT(network_.get_time() - testbed::kNetworkStartTime, 80ms);
 }
 
+TEST_F(LossBurstTest, HandshakeOutlastsSeventyLostHellos) {
+  start_loss_burst(Direction::kUplink, 70);
+  start_nodes(Role::kClient);
+  EXPECT_LT(network_.get_time() - testbed::kNetworkStartTime, 150ms);
+}
+
 TEST_F(LossBurstTest, LostInterestCostsLessThanOneRoundTrip) {
   start_nodes(Role::kClient);
   network_.run_for(100ms);

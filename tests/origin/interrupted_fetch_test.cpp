@@ -120,6 +120,19 @@ TEST_F(InterruptedFetchTest, PauseStopsTheTimeoutOfALookup) {
   EXPECT_NE(*record, nullptr);
 }
 
+TEST_F(InterruptedFetchTest, LookupFailsOverToTheNextRouter) {
+  const LinkId first_link = network.add_link(host, add_router(all_origins), make_symmetric_link(50, 20ms));
+  path.routers.insert(path.routers.begin(), network.get_uplink_path(first_link));
+  network.run_for(2s);
+  start_published_fetch();
+  network.block_link(first_link);
+  std::optional<RecordPointer> record;
+  output.listener->look_up_name(kTestName,
+                                [&](TimePoint /*now*/, const RecordPointer& result) { record = result; });
+  ASSERT_TRUE(cluster.wait_until([&] { return record.has_value(); }, 2s));
+  EXPECT_NE(*record, nullptr);
+}
+
 TEST_F(InterruptedFetchTest, CancellationDuringTheCommitOfAPreloadEndsItsWait) {
   start_preload_commit();
   fetch->cancel_fetch();

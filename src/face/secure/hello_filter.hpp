@@ -1,4 +1,4 @@
-// Bounds the replies to repeated Hellos. A starting client sends over 30, to outlast a loss burst.
+// Bounds the replies to repeated Hellos. A starting client sends over 70, to outlast a loss burst.
 #pragma once
 
 #include <unordered_set>

@@ -20,9 +20,9 @@ constexpr int kUplinkPacketTimesPerTlsRequest = 20;
 // The first Hellos follow each other closely, because a loss burst lasts a number of packets, not a time.
 constexpr Duration kMinHelloInterval = 2ms;
 
-// A small fetch has no time for a backoff, so a client's first connection outlasts a burst of 33 packets.
+// A small fetch has no time for a backoff, so a client's first connection outlasts a burst of 75 packets.
 constexpr Duration kDenseHelloInterval = 1500us;
-constexpr Duration kDenseHelloTime = 45ms;
+constexpr Duration kDenseHelloTime = 110ms;
 
 // After this time, the interval grows by one probe interval per second. A restart usually ends before it.
 constexpr Duration kFirstConnectionBackoffTime = 4s;

@@ -30,6 +30,9 @@ class TcpEndpoint {
   /// Gives up the connections of the face. Call it before its session ends, and before it is removed.
   void release_face(const Face& face);
 
+  /// See FaceTable::send_syn_probe().
+  void queue_syn_probe(const NetworkPath& path) { syn_probe_paths_.push_back(path); }
+
   void stop_accepting() { is_accepting_ = false; }
 
  private:
@@ -67,6 +70,7 @@ class TcpEndpoint {
   std::unordered_map<ConnectionId, Connection> connections_;
   std::map<FaceId, Attempts> attempts_;
   std::vector<std::pair<NetworkPath, TcpPacket>> replies_;
+  std::vector<NetworkPath> syn_probe_paths_;
   std::set<ConnectionId> discarded_ids_;
   DelayProbeSender probe_sender_;
   std::map<FaceId, ConnectionId> probe_connection_ids_;

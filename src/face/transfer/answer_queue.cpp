@@ -17,6 +17,13 @@ constexpr SpareCounts kPeerSpareCounts{0, 1, 2, 2};
 constexpr uint8_t kMemoryBoundSpareCount = 3;
 constexpr uint8_t kLatencyBoundSpareCount = 4;
 
+// A small fetch has time for about two rounds, so its spares outlast a loss burst (journal/small-fetches.md).
+constexpr SpareCounts kSmallFetchSpareCounts{8, 12, 12, 12};
+constexpr uint64_t kMaxSmallFetchSlices = 512;
+
+// Independent loss of 10% rarely drops this many slices in a row.
+constexpr uint8_t kMinBurstSlices = 5;
+
 // Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
 void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment_count) {
   const StripeIndex stripe = batch.run.stripe;
@@ -161,6 +168,8 @@ uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t 
   if (!open_interest.source->is_verified()) return 0;
   if (!is_client_ && open_interest.interest.is_latency_bound) return kLatencyBoundSpareCount;
   if (!normal_queue_.empty()) return 0;
+  if (is_client_ && has_lost_burst_ && sent_count_ < kMaxSmallFetchSlices)
+    return kSmallFetchSpareCounts[round - 1];
   if (open_interest.interest.is_memory_bound) return kMemoryBoundSpareCount;
   return (is_client_ ? kClientSpareCounts : kPeerSpareCounts)[round - 1];
 }
@@ -168,6 +177,7 @@ uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t 
 void AnswerQueue::handle_slices_lost(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run);
   if (open_interest == nullptr) return;
+  has_lost_burst_ = has_lost_burst_ || run.count >= kMinBurstSlices;
   uint8_t& spare_count = open_interest->spare_counts[run.stripe];
   // The spares are for lost repairs. The losses of a first transmission arrive in several reports, and would
   // use them up.

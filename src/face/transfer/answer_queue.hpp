@@ -82,6 +82,7 @@ class AnswerQueue {
   uint64_t sent_count_ = 0;
   uint32_t next_serial_number_ = 0;
   bool is_client_;
+  bool has_lost_burst_ = false;
   bool has_been_empty_ = true;  // Since the last slice was taken.
 };
 

@@ -108,7 +108,9 @@ void ControlSender::send_packet(TimePoint now, DatagramSink& sink, EcnCodepoint 
     packet.feedback = state_->receiver->take_feedback(now);
   }
   RepeatPolicy& repeats = state_->repeats;
+  if (repeats.is_repeating_feedback()) state_->output.context->probe_limiter.mark_repeat();
   repeats.begin_packet(now, state_->get_data_packet_count());
+  if (packet.feedback && state_->is_receiving_data()) repeats.record_feedback(now);
   // The overhead never grows, so a chunk that has been sent once always fits again.
   const size_t budget_bytes =
       kMaxDatagramBytes - kMaxControlHeaderBytes - state_->output.channel.get_control_overhead_bytes();

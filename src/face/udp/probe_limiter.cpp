@@ -36,7 +36,8 @@ TimePoint ProbeLimiter::get_send_time(TimePoint now, const FaceInput& input) con
 
 void ProbeLimiter::count_packets(TimePoint now, FaceInput& input, int64_t packet_count) {
   const bool is_exempt = is_feedback(now, input);
-  if (is_exempt) sample_feedback(now, packet_count);
+  const bool is_repeat = std::exchange(is_repeat_, false);
+  if (is_exempt && !is_repeat) sample_feedback(now, packet_count);
   // During a restart, exempt packets use the budget too, but leave no debt.
   if (!is_exempt || (now < input.restart_end_time && send_time_ <= now))
     send_time_ = std::max(send_time_, now - kProbeBurstDuration) + (packet_count * packet_interval_);

@@ -31,6 +31,9 @@ class ProbeLimiter {
   /// Returns whether Data has flowed for long enough to give a rate. Until then there is no limit.
   [[nodiscard]] bool has_steady_rate() const { return packet_interval_ > 0s; }
 
+  /// Excludes the packets of the next count_packets() from the steady rate.
+  void mark_repeat() { is_repeat_ = true; }
+
  private:
   void sample_feedback(TimePoint now, int64_t packet_count);
 
@@ -39,6 +42,7 @@ class ProbeLimiter {
   TimePoint feedback_time_;
   Duration sample_duration_{};
   int64_t sample_packet_count_ = 0;
+  bool is_repeat_ = false;
 };
 
 }  // namespace rankcast

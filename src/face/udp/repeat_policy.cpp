@@ -12,7 +12,7 @@ struct SeriesShape {
 };
 
 constexpr SeriesShape kLossFreeSeries{8, 16};
-constexpr SeriesShape kLossySeries{24, 32};
+constexpr SeriesShape kLossySeries{48, 64};
 constexpr Duration kLossMemory = 60s;
 
 // The first packets of a series need no budget, and follow each other closely.
@@ -25,6 +25,12 @@ constexpr Duration kMaxInterval = 10ms;
 constexpr double kMaxBudgetPackets = 128;
 constexpr Duration kClientBudgetLifetime = 2s;
 constexpr double kRefillPerSecond = 100;
+
+// A client's budget covers this many times the repeats if the session loses packets.
+constexpr double kLossyBudgetFactor = 3;
+
+// A sender with the window of so few packets stalls if one feedback packet is lost.
+constexpr uint64_t kMaxCreditBoundPackets = 128;
 
 // The first timeouts are evidence of a loss burst, and later ones of an outage.
 constexpr int kMaxBudgetRefillCount = 2;
@@ -77,6 +83,14 @@ void RepeatPolicy::begin_packet(TimePoint now, uint64_t data_packet_count) {
   }
 }
 
+void RepeatPolicy::record_feedback(TimePoint now) {
+  if (kind_ == SessionKind::kNewClient && new_data_packet_count_ > 0 &&
+      data_packet_count_ < kMaxCreditBoundPackets && has_budget() && has_recent_loss(now)) {
+    start_series();
+    is_repeating_feedback_ = true;
+  }
+}
+
 size_t RepeatPolicy::get_extra_copy_bytes(TimePoint now) const {
   if (is_in_series()) return kMaxCopyBytes;
   return has_recent_loss(now) ? std::min(kMaxCopyBytes, kCopyBytesPerDataPacket * new_data_packet_count_) : 0;
@@ -98,7 +112,9 @@ TimePoint RepeatPolicy::finish_packet(TimePoint now, const RttEstimator& rtt, Du
     return kNoDeadline;
   }
   // A repeat on a slow link costs more, because a fetch there has fewer Data packets.
-  budget_packets_ = std::max(0.0, budget_packets_ - 1 - static_cast<double>(spacing / 4ms));
+  double cost_packets = 1 + static_cast<double>(spacing / 4ms);
+  if (budget_expiry_time_ != kNoDeadline && has_recent_loss(now)) cost_packets /= kLossyBudgetFactor;
+  budget_packets_ = std::max(0.0, budget_packets_ - cost_packets);
   const Duration interval =
       std::clamp<Duration>(rtt.get_smoothed() / shape.packets_per_round_trip, kMinInterval,
                            is_initial ? kMaxInitialInterval : kMaxInterval);

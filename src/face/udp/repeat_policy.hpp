@@ -21,7 +21,10 @@ class RepeatPolicy {
 
   /// Starts a series with the next packet.
   void start_series() { sent_count_ = 0; }
-  void stop_series() { sent_count_.reset(); }
+  void stop_series() {
+    sent_count_.reset();
+    is_repeating_feedback_ = false;
+  }
 
   /// Gives a client's session the budget of a new one.
   void begin_fetch(TimePoint now);
@@ -35,6 +38,9 @@ class RepeatPolicy {
   /// Call it before each Control packet. `data_packet_count` is the session's total in both directions.
   void begin_packet(TimePoint now, uint64_t data_packet_count);
 
+  /// Call it after begin_packet() if the packet grants credit to an active sender. May start a series.
+  void record_feedback(TimePoint now);
+
   /// Returns how many bytes of earlier chunks the packet repeats.
   [[nodiscard]] size_t get_extra_copy_bytes(TimePoint now) const;
 
@@ -46,6 +52,7 @@ class RepeatPolicy {
   /// Repeats and replies wait for this time, so that they cannot fill a slow link.
   [[nodiscard]] TimePoint get_link_idle_time() const { return link_idle_time_; }
   [[nodiscard]] bool is_in_series() const { return sent_count_.has_value(); }
+  [[nodiscard]] bool is_repeating_feedback() const { return is_repeating_feedback_; }
   [[nodiscard]] bool has_budget() const { return budget_packets_ >= 1; }
 
  private:
@@ -53,6 +60,7 @@ class RepeatPolicy {
 
   SessionKind kind_;
   std::optional<int> sent_count_;  // Of the current series.
+  bool is_repeating_feedback_ = false;
   TimePoint loss_time_ = TimePoint::min();
   TimePoint link_idle_time_;
   double budget_packets_;
