@@ -13,6 +13,9 @@ normal operation, and does not wait again until the queue has emptied. That cove
 The first version served consoles but still ignored SIGTERM: an exit handler of the C++ library flushes stderr, whose lock the stalled thread holds.
 The exit now waits 1 s for the queue, and then skips the remaining handlers.
 
+Under `ulimit -v`, the thread could get a heap arena of 64 MiB before the router had limited their number, and
+`test_router_reduces_its_cache_to_an_address_space_limit` failed. A daemon now sets that limit before it starts any thread.
+
 **Cost.** One thread, and a context switch per line.
 
 **Tests.** The case, and `blocked_stderr_stops_router`.

@@ -14,6 +14,7 @@
 #include "daemon/config_check.hpp"
 #include "daemon/ipsec_mb_gmac.hpp"
 #include "daemon/log_sink.hpp"
+#include "daemon/memory_limits.hpp"
 #include "daemon/peer_resolver.hpp"
 #include "daemon/worker_group.hpp"
 #include "io/posix_file_system.hpp"
@@ -215,6 +216,7 @@ Result<> run_daemon(Role role, const DaemonArguments& arguments, const ServiceFa
   if (arguments.is_check) return check_daemon_config(role, arguments);
   const SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
   enable_heap_trimming();
+  limit_heap_arenas(read_memory_limits());
   const std::jthread prefault_thread(prefault_coding_buffers);
   set_gmac_factory(make_fastest_gmac);
   install_dropping_log_sink();

@@ -1,5 +1,6 @@
 #include "daemon/memory_limits.hpp"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -68,6 +69,10 @@ MemoryLimits read_memory_limits(const std::filesystem::path& root_directory) {
       limits.virtual_bytes = std::min(limits.virtual_bytes, limit.rlim_cur);
   }
   return limits;
+}
+
+void limit_heap_arenas(const MemoryLimits& limits) {
+  if (limits.virtual_bytes != UINT64_MAX) ::mallopt(M_ARENA_MAX, 1);
 }
 
 uint64_t fit_cache_size(const RouterOptions& options, const MemoryLimits& limits) {

@@ -15,6 +15,9 @@ struct MemoryLimits {
 /// `root_directory` contains proc and sys. An unreadable file means no limit.
 MemoryLimits read_memory_limits(const std::filesystem::path& root_directory = "/");
 
+/// Under a virtual limit, makes new threads share an arena, because each reserves 64 MiB of address space.
+void limit_heap_arenas(const MemoryLimits& limits);
+
 /// Returns `options.cache_size_bytes`, or less if the rest of the router would not fit `limits` beside it.
 uint64_t fit_cache_size(const RouterOptions& options, const MemoryLimits& limits);
 

@@ -1,6 +1,5 @@
 #include "daemon/router_daemon.hpp"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -67,8 +66,7 @@ class RouterService final : public DaemonService {
 /// Returns the cache size that the current memory limits allow, and logs a change from `previous_bytes`.
 uint64_t update_cache_size(const RouterOptions& options, uint64_t previous_bytes) {
   const MemoryLimits limits = read_memory_limits();
-  // Every further arena would reserve 64 MiB of address space.
-  if (limits.virtual_bytes != UINT64_MAX) ::mallopt(M_ARENA_MAX, 1);
+  limit_heap_arenas(limits);
   const uint64_t size_bytes = fit_cache_size(options, limits);
   if (size_bytes != previous_bytes) {
     spdlog::warn(
