@@ -274,10 +274,7 @@ TimePoint FetchJob::poll_name_requests(TimePoint now) {
   return lookup_->is_running() ? lookup_deadline : std::min(lookup_deadline, resolver_->poll(now));
 }
 
-TimePoint FetchJob::poll_transfer(TimePoint now) {
-  if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
-  const bool expects_only_record =
-      resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
+void FetchJob::update_idle_state(TimePoint now, bool expects_only_record) {
   paths_->set_waiting(expects_only_record);
   // A lookup has its own timeout, but needs a failover if no router responds.
   const bool is_lookup_stalled = lookup_->is_running() && !lookup_->has_responsive_path();
@@ -290,6 +287,13 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
              phase_ != Phase::kWaiting) {
     paths_->handle_idle_fetch(now);
   }
+}
+
+TimePoint FetchJob::poll_transfer(TimePoint now) {
+  if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
+  const bool expects_only_record =
+      resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
+  update_idle_state(now, expects_only_record);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
       !resolver_->is_waiting())

@@ -64,6 +64,8 @@ class FetchJob final : private FetchOutputListener {
 
   /// Runs for the first record of the name, and again for each newer one.
   void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest);
+  /// Keeps the timeout and the failover from running while the fetch expects no Data.
+  void update_idle_state(TimePoint now, bool expects_only_record);
   TimePoint poll_transfer(TimePoint now);
   TimePoint poll_name_requests(TimePoint now);
 
