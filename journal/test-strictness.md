@@ -70,3 +70,7 @@ Seeds 6, 13 and 52 of the profile `releases` had caused or preceded those change
 | `FetchPhaseTest`, `PublishPhaseTest` | They cancel, pause and destroy in each phase, through both APIs. Most phases end before the next progress report, so a gate holds the file operations of the worker threads. A publish has no pause and cannot be destroyed during its call: its callback blocks, and its publisher is destroyed right after the call |
 | `test_release_night.py` | It runs the manual's commands on caches that are full of the previous version and of idle content. Consoles over UDP and TCP install without a pause, preload, wait for the release, and fetch during the upgrade. It found [one bug](drain-keeps-slow-consoles.md) |
 | `test_revocation_order.py` | `NodeRevocationOrderTest` has no restart. This test runs all 24 orders of a revocation, a key rotation, a reload of the stolen router and a restart of all other nodes on real processes, and a control without the revocation |
+
+`968c958` fails the last two tests. The first version of the runbook test passed on it, because idle content without hits leaves a cache first. With hits, it failed in 4 of 15 runs
+of the present code too: consoles that missed the previous version right after the prefetch evicted some of the new one. The manual protects that only until the job ends, so the test
+checks the first prefetch without consoles, and repeats it with them. It then passed 15 of 15 runs, 10 of them under ASan or TSan.
