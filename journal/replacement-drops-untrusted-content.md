@@ -21,7 +21,7 @@ Only counting the content in the backlog would have left every replacement unrea
 
 ## Cost
 
-An origin that lacks such content, and has no other origin as a neighbor, is not ready until the key is trusted again or the name is unpublished. Routers still forward none of it.
+An origin that lacks such content, and is a neighbor neither of a holder nor of all origins, is not ready until the key is trusted again or the name is unpublished. Routers still forward none of it.
 
 ## Tests
 

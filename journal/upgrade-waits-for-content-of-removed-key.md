@@ -6,9 +6,9 @@ Case `upgrade_waits_for_content_of_removed_key`, found by an independent model t
 
 **Cause.** The backlog counted the old key's rollback deltas, which origins of that release do not serve, and which no origin may have any more.
 
-**Fix.** If all origins are reachable and every neighbor refuses such content, it leaves the backlog, because waiting cannot help. The origin keeps trying, and counts it again
+**Fix.** If all origins are neighbors and each refuses such content, it leaves the backlog, because waiting cannot help. The origin keeps trying, and counts it again
 whenever the set of origins changes. Exempting the records that were on disk at the start was rejected: a replacement that restarts would be ready too early.
 
-**Cost.** Replacing the last holder loses such content if that holder runs `968c958` or is no neighbor. An origin without any neighboring origin still waits.
+**Cost.** Replacing the last holder loses such content if that holder runs `968c958`. An origin that is not a neighbor of all others still waits.
 
 **Tests.** The case.

@@ -159,11 +159,14 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   // Fewer than half of the stores are.
   const auto unproven_count =
       static_cast<size_t>(std::ranges::count_if(reports, std::bind_front(&Membership::is_unproven, this)));
-  const size_t snapshot_count = std::min({unproven_count, intact_count, (origin_count - 1) / 2});
+  const auto count_reliable_stores = [&](size_t store_count) {
+    return intact_count - std::min({unproven_count, intact_count, (store_count - 1) / 2});
+  };
   // The origins that have not restarted yet still count one that the operator has retired.
   const bool reaches_all_remaining_origins =
       record_.origin_count < previous_origin_count_ && reports.size() == record_.origin_count;
-  const size_t reliable_count = intact_count - (reaches_all_remaining_origins ? 0 : snapshot_count);
+  const size_t reliable_count =
+      reaches_all_remaining_origins ? intact_count : count_reliable_stores(origin_count);
   // Either a report comes from every majority that has committed something, or no other store is left.
   const bool has_every_commit =
       reliable_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
@@ -175,8 +178,8 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   }
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
-  if (reliable_count < get_read_quorum(std::max(origin_count, previous_origin_count_)) &&
-      has_history(reports)) {
+  if (const size_t store_count = std::max(origin_count, previous_origin_count_);
+      count_reliable_stores(store_count) < get_read_quorum(store_count) && has_history(reports)) {
     spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
     // Publishers take the epoch from the round. No name changes often enough to overtake the clock.
     record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, unix_time - get_slot(unix_time));

@@ -22,7 +22,9 @@ constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 5min;
 
 constexpr const char* kUntrustedFailureReason =
-    "its key is not trusted, and no neighboring origin supplies it; trust the key, or unpublish the name";
+    "its key is not trusted, and no neighboring origin supplies it; trust the key, make all origins peers, "
+    "or "
+    "unpublish the name";
 
 /// The logs of the holders of a new content show it within this time.
 constexpr Duration kHolderReportDelay = 2s;
@@ -146,9 +148,8 @@ void Replicator::warn_of_missing_neighbor(const Job& job) {
       routing_->list_remote_origins().empty() || !routing_->list_origin_faces().empty())
     return;
   has_warned_of_neighbor_ = true;
-  spdlog::warn(
-      "cannot copy {}: its key is not trusted, so no router forwards it; add another origin as a --peer",
-      job.manifest->name);
+  spdlog::warn("cannot copy {}: its key is not trusted, so no router forwards it; make all origins peers",
+               job.manifest->name);
 }
 
 bool Replicator::poll_job(TimePoint now, RunningJob& running) {
@@ -162,9 +163,11 @@ bool Replicator::poll_job(TimePoint now, RunningJob& running) {
     *result ? finish_job(running.job) : retry_job(now, running.job, result->error().message);
     return true;
   }
+  if (transfer.get_stored_bytes() > 0) running.job.is_refused = false;
+  // A neighbor also refuses while it copies the content from an origin beyond it.
   if (!running.job.is_repair && !is_trusted(running.job) &&
       transfers_->is_transfer_refused(running.job.manifest->content_id) &&
-      routing_->list_remote_origins().size() + 1 >= options_->origin_count) {
+      routing_->list_origin_faces().size() + 1 >= membership_->get_status().origin_count) {
     running.job.is_refused = true;
     retry_job(now, running.job, kUntrustedFailureReason);
     return true;

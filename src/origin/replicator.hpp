@@ -1,6 +1,7 @@
 // Copies the publications of other origins, and repairs damaged content from them, until each job succeeds.
 #pragma once
 
+#include "origin/membership.hpp"
 #include "origin/origin_options.hpp"
 #include "origin/transfer_manager.hpp"
 
@@ -8,9 +9,13 @@ namespace rankcast {
 
 class Replicator {
  public:
-  Replicator(const OriginOptions& options, RoutingAgent& routing, Inventory& inventory,
-             TransferManager& transfers)
-      : options_(&options), routing_(&routing), inventory_(&inventory), transfers_(&transfers) {}
+  Replicator(const OriginOptions& options, RoutingAgent& routing, const Membership& membership,
+             Inventory& inventory, TransferManager& transfers)
+      : options_(&options),
+        routing_(&routing),
+        membership_(&membership),
+        inventory_(&inventory),
+        transfers_(&transfers) {}
 
   /// Takes the manifest of a record that the inventory has.
   void handle_publication(const std::shared_ptr<const Manifest>& manifest);
@@ -22,7 +27,7 @@ class Replicator {
   /// Call it between TransferManager::collect_results() and TransferManager::poll().
   TimePoint poll(TimePoint now);
 
-  /// Omits the jobs for content of an untrusted key that no neighbor supplies, because waiting cannot help.
+  /// Omits the jobs for content of an untrusted key that no origin supplies, because waiting cannot help.
   [[nodiscard]] size_t get_backlog() const;
   void collect_metrics(MetricList& metrics) const;
 
@@ -33,7 +38,7 @@ class Replicator {
     Duration retry_delay{};
     TimePoint retry_time;
     TimePoint local_retry_time;  ///< Until then, a stalled repair starts only if it has a source.
-    bool is_refused = false;     ///< While all origins were reachable, each neighbor has refused its content.
+    bool is_refused = false;     ///< Every other origin has refused its content.
   };
 
   struct RunningJob {
@@ -62,6 +67,7 @@ class Replicator {
 
   const OriginOptions* options_;
   RoutingAgent* routing_;
+  const Membership* membership_;
   Inventory* inventory_;
   TransferManager* transfers_;
 

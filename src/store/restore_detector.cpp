@@ -96,11 +96,13 @@ void RestoreDetector::update_witness() const {
 }
 
 MarkerPosition RestoreDetector::get_position(const std::vector<std::string>& file_names) const {
-  if (file_names.empty()) return {.fingerprint = fingerprint_};
+  std::error_code error;
+  const std::string directory = std::filesystem::absolute(directory_, error).string();
+  if (file_names.empty()) return {.directory = directory, .fingerprint = fingerprint_};
   const auto get_order = [](const std::string& file_name) {
     return std::pair(find_newest_marker({file_name}), file_name);
   };
-  return {fingerprint_, find_newest_marker(file_names).serial_number,
+  return {directory, fingerprint_, find_newest_marker(file_names).serial_number,
           std::ranges::max(file_names, {}, get_order)};
 }
 

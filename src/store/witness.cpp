@@ -14,9 +14,13 @@ std::string compute_hex_digest(const std::string& text) {
   return format_hex(compute_sha256(as_byte_span(text))).substr(0, kDigestBytes);
 }
 
-/// A target has the form STORE-SERIAL_NUMBER-RUN-PROOF. This returns it up to the serial number.
-std::string make_target_prefix(const Digest& fingerprint) {
-  return compute_hex_digest(format_hex(fingerprint)) + '-';
+/// A target has the form DIRECTORY-FINGERPRINT-SERIAL_NUMBER-RUN-PROOF.
+std::string make_directory_prefix(const MarkerPosition& position) {
+  return compute_hex_digest(position.directory) + '-';
+}
+
+std::string make_fingerprint_field(const MarkerPosition& position) {
+  return compute_hex_digest(format_hex(position.fingerprint)) + '-';
 }
 
 }  // namespace
@@ -37,21 +41,27 @@ bool Witness::has_proof(const std::string& marker_file_name) const {
 }
 
 bool Witness::has_later_marker(const MarkerPosition& position) const {
-  const std::string prefix = make_target_prefix(position.fingerprint);
-  return std::ranges::any_of(targets_, [&](const std::string& target) {
+  const std::string field = make_fingerprint_field(position);
+  bool has_own_fingerprint = false;
+  bool has_own_directory = false;
+  for (const std::string& target : targets_) {
+    has_own_directory |= target.starts_with(make_directory_prefix(position));
+    const size_t offset = target.find(field);
+    if (offset == std::string::npos) continue;
+    has_own_fingerprint = true;
     int64_t serial_number = 0;
-    if (target.starts_with(prefix))
-      std::from_chars(target.data() + prefix.size(), target.data() + target.size(), serial_number);
-    return serial_number > position.serial_number;
-  });
+    std::from_chars(target.data() + offset + field.size(), target.data() + target.size(), serial_number);
+    if (serial_number > position.serial_number) return true;
+  }
+  return has_own_directory && !has_own_fingerprint;
 }
 
 void Witness::write_link(const MarkerPosition& position) {
   Result<> result;
   for (size_t index = 0; index < kLinkCount; ++index) {
-    const std::string target =
-        fmt::format("{}{}-{}-{}", make_target_prefix(position.fingerprint), position.serial_number, run_id_,
-                    is_proof_enabled_ ? compute_proof(index, position.file_name) : "");
+    const std::string target = fmt::format("{}{}{}-{}-{}", make_directory_prefix(position),
+                                           make_fingerprint_field(position), position.serial_number, run_id_,
+                                           is_proof_enabled_ ? compute_proof(index, position.file_name) : "");
     result = replace_link(index, target);
     if (!result) continue;
     targets_.at(index) = target;

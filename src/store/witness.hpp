@@ -11,6 +11,7 @@
 namespace rankcast {
 
 struct MarkerPosition {
+  std::string directory;  ///< Copies of a store share their links, and have different absolute paths.
   Digest fingerprint{};
   int64_t serial_number = 0;
   std::string file_name;
@@ -24,7 +25,8 @@ class Witness {
   /// Returns whether the last run had caught up, and left the store at `marker_file_name`.
   [[nodiscard]] bool has_proof(const std::string& marker_file_name) const;
 
-  /// Returns whether an earlier run has written a later marker than `position`.
+  /// Returns whether an earlier run has written a later marker than `position`, or all runs in its directory
+  /// have had another fingerprint.
   [[nodiscard]] bool has_later_marker(const MarkerPosition& position) const;
 
   /// Makes later writes include a proof.

@@ -30,6 +30,7 @@ class PageVerifierTest : public testing::Test {
   bool accepts_page(const std::vector<NameRecord>& records, uint64_t query_id = 1) {
     std::vector<DirectoryRow> rows;
     rows.reserve(records.size());
+    rows.reserve(records.size());
     for (const NameRecord& record : records) rows.push_back({.record = record});
     return verifier.choose_digest({.query_id = query_id, .page_records = records}, {.name_prefix = "/"}) ==
            compute_listing_digest(rows);

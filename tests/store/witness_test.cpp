@@ -10,7 +10,7 @@ namespace {
 class WitnessTest : public testing::Test {
  protected:
   static MarkerPosition make_position(int64_t serial_number) {
-    return {Digest{1}, serial_number, std::to_string(serial_number)};
+    return {"/store", Digest{1}, serial_number, std::to_string(serial_number)};
   }
 
   /// Starts a run that cannot change `foreign_path`.
@@ -49,13 +49,14 @@ TEST_F(WitnessTest, TemporaryLinkOfAnotherUserPreventsNoProof) {
   EXPECT_TRUE(start_run().has_proof("2"));
 }
 
-TEST_F(WitnessTest, ShowsALaterMarkerOfTheSameFingerprintWithoutAProof) {
+TEST_F(WitnessTest, ShowsALaterMarkerOrFingerprintWithoutAProof) {
   start_run().write_link(make_position(10));
   const Witness witness = start_run();
   EXPECT_FALSE(witness.has_proof("10"));
   EXPECT_TRUE(witness.has_later_marker(make_position(9)));
   EXPECT_FALSE(witness.has_later_marker(make_position(10)));
-  EXPECT_FALSE(witness.has_later_marker({Digest{2}, 9, "9"}));
+  EXPECT_TRUE(witness.has_later_marker({"/store", Digest{2}, 11, "11"}));
+  EXPECT_FALSE(witness.has_later_marker({"/copy", Digest{2}, 9, "9"}));
 }
 
 }  // namespace

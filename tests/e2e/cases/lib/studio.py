@@ -116,7 +116,7 @@ class LinkedStudio(Studio):
     def overtake_command(self, arguments, later_commands):
         """Runs `later_commands` while only the last origin has the vote of a command, and returns that one.
 
-        With CONTROL=1, they run after its end.
+        With CONTROL=1, they run after its end. `has_isolated_vote` is false then, or on too slow a host.
         """
         time.sleep(1)
         command = self.start_command(*arguments, origins=self.origins[2:], timeout_s=40)
@@ -124,6 +124,9 @@ class LinkedStudio(Studio):
             time.sleep(0.002)
         for link in self.peer_links:
             link.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.3)
+        self.has_isolated_vote = [any((origin.store / "records").glob("*.vote"))
+                                  for origin in self.origins] == [False, False, True]
         for later_arguments in later_commands:
             self.require_command(*later_arguments, origins=self.origins[:2])
         for link in self.peer_links:

@@ -2,6 +2,7 @@
 origins, channel versions do not skip ahead, so a console refuses every new target.
 
 Expected: the console installs the new target. With CONTROL=1, STORE/fingerprint of origin 0 is deleted.
+The case needs a loop device.
 """
 
 import shutil
