@@ -119,17 +119,19 @@ class LinkedStudio(Studio):
         With CONTROL=1, they run after its end. `has_isolated_vote` is false then, or on too slow a host.
         """
         time.sleep(1)
-        command = self.start_command(*arguments, origins=self.origins[2:], timeout_s=40)
+        distant_link = self.network.add_link(self.origins[0], 100, 300)
+        links = [*self.peer_links, distant_link]
+        command = self.start_command(*arguments, origins=[self.origins[2], distant_link], timeout_s=40)
         while command.process.poll() is None and (IS_CONTROL or self.count_voting_origins() == 0):
             time.sleep(0.002)
-        for link in self.peer_links:
+        for link in links:
             link.process.send_signal(signal.SIGSTOP)
         time.sleep(0.3)
         self.has_isolated_vote = [any((origin.store / "records").glob("*.vote"))
                                   for origin in self.origins] == [False, False, True]
         for later_arguments in later_commands:
             self.require_command(*later_arguments, origins=self.origins[:2])
-        for link in self.peer_links:
+        for link in links:
             link.process.send_signal(signal.SIGCONT)
         return command.wait_for_exit()
 

@@ -1,8 +1,8 @@
 """Detects this fault: with all origins up, a `channel set` exits 3 if other commands change the channel twice
 while only one origin has its vote.
 
-Expected: it exits 0, and the history has its change once, with the version that it prints. Exit 3 is
-correct only if the origin that it names has missed a version. With CONTROL=1, the commands run in turn.
+Expected: it exits 0, and the history has its change once, with the version that it prints. With CONTROL=1,
+the commands run in turn.
 """
 
 from harness import report_result
@@ -18,10 +18,7 @@ overtaken = studio.overtake_command(
 )
 changes = studio.require_command("channel", "history", channel).result["changes"]
 versions = [change["channel_version"] for change in changes if change["name"] == target]
-known_changes = studio.require_command("channel", "history", channel, origins=studio.origins[2:]).result
-is_outcome_hidden = len(known_changes["changes"]) < len(changes)
 report_result(
-    versions == [overtaken.result["channel_version"]] if overtaken.exit_code == 0
-    else overtaken.exit_code == 3 and is_outcome_hidden and len(versions) <= 1,
+    overtaken.exit_code == 0 and versions == [overtaken.result["channel_version"]],
     f"the history has the target as the versions {versions}; the command: {overtaken.format_outcome()}",
 )
