@@ -14,7 +14,7 @@ namespace rankcast {
 namespace {
 
 /// A key rotation gives a release time at least this far ahead to a version that has none.
-constexpr std::chrono::years kMinKeyRotationDelay{10};
+constexpr std::chrono::days kMinKeyRotationDelay{10 * 365};
 
 /// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
 /// keeps withdrawn data. The aliases of a running publish stay while published versions keep their data.

@@ -12,6 +12,9 @@ namespace {
 /// A smaller file downloads in about the round trips that finding a delta takes.
 constexpr uint64_t kMinPlainRollbackBytes = 2 * kPieceBytes;
 
+/// A file downloads in about the time that hashing an output of this many times its size takes.
+constexpr uint64_t kMaxPlainRollbackSizeRatio = 32;
+
 class FormatDispatcher final : public FileOutput {
  public:
   FormatDispatcher(Executor& executor, FormatOutputs outputs)
@@ -27,7 +30,8 @@ class FormatDispatcher final : public FileOutput {
         listener.handle_output_result(time, tl::unexpected(outputs_.plain.error()));
         return;
       }
-      if (is_tree || !outputs_.begin_plain_rollback || manifest->size_bytes < kMinPlainRollbackBytes) {
+      if (is_tree || !outputs_.begin_plain_rollback ||
+          manifest->size_bytes < outputs_.min_plain_rollback_bytes) {
         select_output(is_tree ? *outputs_.tree : **outputs_.plain, time);
         return;
       }
@@ -110,6 +114,7 @@ void FormatOutputs::set_updating_tree(const std::shared_ptr<TreeOutput>& output,
                                       const std::filesystem::path& output_path) {
   tree = output;
   const FileStatus status = file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
+  min_plain_rollback_bytes = std::max(kMinPlainRollbackBytes, status.size_bytes / kMaxPlainRollbackSizeRatio);
   if (status.is_regular_file && status.size_bytes >= kMinPlainRollbackBytes)
     begin_plain_rollback =
         std::bind_front(&TreeOutput::begin_plain_rollback, output, std::ref(file_system), output_path);

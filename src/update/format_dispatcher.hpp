@@ -17,6 +17,7 @@ struct FormatOutputs {
   std::function<void(TimePoint, std::shared_ptr<const Manifest>, FetchOutputListener&,
                      const DiskTasks::Completion&)>
       begin_plain_rollback;
+  uint64_t min_plain_rollback_bytes = 0;  ///< The smallest plain file for `begin_plain_rollback`.
 
   /// Sets `tree`, and lets it update a large file at `output_path` to a plain one. It blocks.
   void set_updating_tree(const std::shared_ptr<TreeOutput>& output, FileSystem& file_system,

@@ -262,6 +262,14 @@ def test_versions_with_long_names_have_rollback_deltas_that_go_with_them(studio,
     wait_until(lambda: count_stored_contents(studio) == 0, "an empty store")
 
 
+def test_plain_file_replaces_a_far_larger_output_without_reading_it(studio):
+    [version] = publish_history(studio, "plain", 1)
+    studio.output_path.parent.mkdir()
+    with studio.output_path.open("wb") as file:
+        file.truncate(2**40)  # Hashing it would outlast the test's timeout.
+    studio.install_version(version)
+
+
 def install_by_channel(studio, version):
     studio.change_name("channel", "set", "/game/live", version.name)
     return studio.install_version(Content("/game/live", version.path))
