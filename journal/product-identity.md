@@ -18,7 +18,7 @@ showed two causes.
   series of names. A version that is installed beside such a record takes its own names out of it. By elimination, the remaining ones belong to the files, or the files
   are an old version of the product that has just left, whose new record protects what it needs.
 - An inference from the files is symmetric, needs half of the bytes of both and the same programs or a changed one, and so has a bound: it deletes at most half of
-  a product, and no program unless it changes another. For unrelated names, it passes on no confirmation. A game that only adds paths to a patch is told from a successor by the order of the numbers.
+  a product, and no program unless it changes another. Between placeholders with unrelated names, it passes on no confirmation. A game that only adds paths to a patch is told from a successor by the order of the numbers.
 - Without any record, the retired paths of an index are not deleted if they include a program and the version changes none.
 
 ## Rejected
@@ -47,6 +47,17 @@ An independent model tester found eight faults within 20 minutes, six of them re
 Fetches by name between branches of one product also left old files, which the promise check reports. In 2,700 pairs from that check's generator, with 40% of the
 versions on a new branch, 13% were installed side by side. A changed program now suffices with any path that `--base` has recorded, unless the version has dropped
 more bytes than it shares, as an expansion of a game has. That leaves 0.4% of 6,750 pairs (simulated with a model of the rules).
+
+A second review found seven more.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `numbered_texture_pack_takes_large_update`, `numbered_patch_takes_next_version` | The newest matching record won, although the game matched too | The record with the most common and dropped paths wins. A tree without a program is no earlier version of one with a program |
+| `expansion_with_base_deletes_texture_pack` | The dropped paths were those of the game, and a pack had some of them | They are no evidence if another installed product has more of them |
+| `repeated_fetch_merges_placeholders` | A second fetch counted an unconfirmed channel as related | Only confirmed names count |
+| `visit_to_beta_detaches_stable_channel` | The fix for placeholders also removed the confirmation of a real game's channel | It applies only to at most three files without a common program |
+| `dropped_tool_detaches_build_with_base` | A dropped program needed a changed one | Most paths with mostly unchanged bytes suffice too |
+| `windows_rollback_with_base_keeps_added_files` | A rollback to a version that was never installed needed unchanged bytes | Most paths and a changed program suffice too |
 
 ## What remains
 

@@ -16,7 +16,7 @@ following a link, except the plan's moved directories, and names the entry throu
 A link that replaces an installed directory before the fetch is a moved directory, which the manual promises to follow. So root must still not fetch into another
 user's directory. Windows and processes without `/proc` are not confined.
 
-**Cost.** One `open` for each directory level of a changed file, and up to 3 more descriptors. A commit of 10,000 files at depth 3 took 3.6 to 4.0 s, and 2.7 to 4.2 s before
+**Cost.** One `open` for each directory level of a changed file, and up to 3 more descriptors for each thread. A commit of 10,000 files at depth 3 took 3.6 to 4.0 s, and 2.7 to 4.2 s before
 (real processes, a loaded VM, 3 alternating runs).
 
 **Tests.** The case, and `PosixFileSystemTest.ConfinedChangesFollowOnlyTheListedLinks`.

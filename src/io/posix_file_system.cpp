@@ -469,6 +469,11 @@ std::vector<Result<>> PosixFileSystem::remove_files(std::span<const Path> paths)
     workers.push_back(std::async(remove_remaining_files));
   remove_remaining_files();
   for (std::future<void>& worker : workers) worker.get();
+  // Each thread has needed descriptors for the parent directories.
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!results[index] && results[index].error().file_cause == FileErrorCause::kTransient)
+      results[index] = remove_file(paths[index]);
+  }
   return results;
 }
 

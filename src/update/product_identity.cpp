@@ -10,6 +10,9 @@ namespace {
 /// in this.
 constexpr uint64_t kIncidentalBytesDivisor = 100;
 
+/// Products that are not released yet can have the same few paths.
+constexpr size_t kMaxPlaceholderFileCount = 3;
+
 /// A build for Windows has no executable bits.
 bool is_program_entry(const TreeEntry& entry) {
   return entry.type == EntryType::kExecutable ||
@@ -85,6 +88,12 @@ class FileOverlap {
         has_base_(!index.delta_segments.empty()) {}
 
   [[nodiscard]] bool has_common_path() const { return installed_.common_count > 0; }
+  [[nodiscard]] std::pair<size_t, uint64_t> get_common_size() const {
+    return {installed_.common_count + installed_.retired_count, installed_.common_bytes};
+  }
+  [[nodiscard]] bool can_be_placeholders() const {
+    return !has_common_program() && get_larger_count() <= kMaxPlaceholderFileCount;
+  }
   [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
   [[nodiscard]] bool covers_product() const { return installed_.is_contained(); }
 
@@ -110,12 +119,15 @@ class FileOverlap {
     return installed_.is_mostly_retired() || version_.is_mostly_retired();
   }
 
+  [[nodiscard]] bool is_product_mostly_retired() const { return installed_.is_mostly_retired(); }
+
   /// Like has_matching_programs(), for a lineage, whose later version can add programs.
   [[nodiscard]] bool keeps_or_updates_programs() const {
     const auto loses_program = [](const TreeShare& tree) {
       return tree.is_mostly_retired() && tree.has_own_program;
     };
-    return has_changed_program() || (!loses_program(installed_) && !loses_program(version_));
+    return has_changed_program() || (!loses_program(installed_) && !loses_program(version_)) ||
+           (has_common_majority() && is_version_mostly_installed());
   }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.
@@ -138,6 +150,8 @@ class FileOverlap {
 
   /// Returns whether the later of two versions only adds paths. `--base` then records nothing.
   [[nodiscard]] bool only_adds_paths(bool is_version_later) const {
+    // A pack that overwrites a game's files has no program.
+    if (!has_common_program() && (installed_.has_own_program || version_.has_own_program)) return false;
     return (is_version_later ? installed_ : version_).is_contained() &&
            (has_common_program() || has_substantial_bytes() || (is_version_later && has_base_));
   }
@@ -216,9 +230,32 @@ bool has_numbered_name(const ProductRecord& record, const ProductRequest& reques
   });
 }
 
+/// Returns whether one of `records` has more of the paths that `record` or the version has dropped than the
+/// other of these two has. That is the game of an expansion, if the other one overwrites some of its files.
+bool has_other_base(std::span<const ProductRecord> records, const ProductRecord& record,
+                    const TreeIndex& index) {
+  const auto count_retired_paths = [&](const FileTable& files, bool is_retired_by_version) {
+    return std::ranges::count_if(files.get_entries(), [&](const TreeEntry& entry) {
+      return entry.type != EntryType::kDirectory &&
+             (is_retired_by_version ? index.retired_files.find_entry(entry.get_path()).has_value()
+                                    : record.retired_files.contains(entry.get_path()));
+    });
+  };
+  const bool is_retired_by_version = FileOverlap(record, index).is_product_mostly_retired();
+  const auto count =
+      count_retired_paths(is_retired_by_version ? record.files : index.files, is_retired_by_version);
+  return std::ranges::any_of(records, [&](const ProductRecord& other) {
+    return count_retired_paths(other.files, is_retired_by_version) > count;
+  });
+}
+
 /// The publisher has numbered the two as versions, and connected them with `--base`.
-bool is_derived_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+bool is_derived_version(std::span<const ProductRecord> records, const ProductRecord& record,
+                        const ProductRequest& request, const TreeIndex& index) {
   const FileOverlap overlap(record, index);
+  if (!overlap.has_common_majority() && !overlap.has_changed_program() &&
+      has_other_base(records, record, index))
+    return false;
   return has_numbered_name(record, request, [&](const std::string& /*other_name*/, bool has_common_pattern) {
     if (has_common_pattern) {
       return overlap.has_lineage() || overlap.has_partial_lineage() ||
@@ -237,7 +274,8 @@ bool is_nested_version(const ProductRecord& record, const ProductRequest& reques
     if (!has_common_pattern && !overlap.has_common_majority()) return false;
     const bool is_later = has_lower_number(other_name, request.version_name);
     return overlap.only_adds_paths(is_later) &&
-           (is_later || record.keys.contains(request.version_name) || overlap.is_version_mostly_installed());
+           (is_later || record.keys.contains(request.version_name) || overlap.is_version_mostly_installed() ||
+            (overlap.has_changed_program() && overlap.has_common_majority()));
   });
 }
 
@@ -295,9 +333,13 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
          (std::ranges::all_of(record.keys, is_requested) || FileOverlap(record, index).has_equal_paths());
 }
 
-bool has_related_name(const ProductRecord& record, const ProductRequest& request) {
-  return record.keys.contains(request.requested_name) ||
-         std::ranges::any_of(record.keys, std::bind_front(are_numbered_alike, request.version_name));
+bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
+                            const TreeIndex& index) {
+  return !FileOverlap(record, index).can_be_placeholders() ||
+         std::ranges::any_of(record.keys, [&](const std::string& key) {
+           return has_confirmed_name(record, key) &&
+                  (key == request.requested_name || are_numbered_alike(request.version_name, key));
+         });
 }
 
 void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name) {
@@ -350,21 +392,27 @@ bool is_similar_product(const ProductRecord& record, const ProductRequest& reque
 
 std::optional<size_t> find_replaced_product(std::span<const ProductRecord> records,
                                             const ProductRequest& request, const TreeIndex& index) {
-  const std::array<std::function<bool(const ProductRecord&)>, 5> rules{
-      [&](const ProductRecord& record) { return is_requested_product(record, request, index); },
-      [&](const ProductRecord& record) {
-        return request.adopted_key && record.keys.contains(*request.adopted_key);
-      },
-      [&](const ProductRecord& record) { return is_derived_version(record, request, index); },
-      [&](const ProductRecord& record) {
-        return is_overwritten_product(record, request.version_name, index);
-      },
-      [&](const ProductRecord& record) { return is_nested_version(record, request, index); }};
-  for (const auto& is_replaced : rules) {
-    if (const auto record = std::ranges::find_if(records, is_replaced); record != records.end())
-      return record - records.begin();
+  auto match = std::ranges::find_if(
+      records, [&](const ProductRecord& record) { return is_requested_product(record, request, index); });
+  if (match == records.end() && request.adopted_key) {
+    match = std::ranges::find_if(
+        records, [&](const ProductRecord& record) { return record.keys.contains(*request.adopted_key); });
   }
-  return std::nullopt;
+  if (match != records.end()) return match - records.begin();
+  // A patch or a pack can match as well as its game, but has fewer of the version's paths.
+  std::optional<size_t> best_index;
+  std::pair<size_t, uint64_t> best_size;
+  for (const ProductRecord& record : records) {
+    if (!is_derived_version(records, record, request, index) &&
+        !is_overwritten_product(record, request.version_name, index) &&
+        !is_nested_version(record, request, index))
+      continue;
+    if (const auto size = FileOverlap(record, index).get_common_size(); !best_index || size > best_size) {
+      best_index = &record - records.data();
+      best_size = size;
+    }
+  }
+  return best_index;
 }
 
 }  // namespace rankcast

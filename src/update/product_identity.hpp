@@ -46,8 +46,10 @@ bool has_confirmed_name(const ProductRecord& record, std::string_view name);
 /// Returns whether the requested name or channel identifies the files of `record`.
 bool is_requested_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
 
-/// Returns whether `record` has the requested channel, or a name that is numbered like the version's.
-bool has_related_name(const ProductRecord& record, const ProductRequest& request);
+/// For a version that replaces `record`. Returns false if only the equal paths of placeholders connect them,
+/// which the later versions of two products do not have.
+bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
+                            const TreeIndex& index);
 
 /// For a record with some of the `keys` of a version that is installed beside it. It keeps the other
 /// products' names.

@@ -83,11 +83,10 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
       .value_or(*records);
 }
 
-/// Adds the keys of `record` to those of the version with `index`, which replaces it. Common files alone pass
-/// on no confirmation, because the later versions of two products need not have them.
+/// Adds the keys of `record` to those of the version with `index`, which replaces it.
 void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const ProductRequest& request,
                           const TreeIndex& index) {
-  const bool is_related = has_related_name(record, request);
+  const bool is_related = inherits_confirmations(record, request, index);
   for (const std::string& key : record.keys) {
     if (!is_confirmation_key(key)) keys.insert(key);
     if (is_related && has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
