@@ -19,6 +19,12 @@ A model that wrote none of the changes reviewed every removed or changed line of
 | `test_installation.py` | It also kills each `unlink`, and expects no displaced file | Stricter |
 | `test_cluster.py`, and `deployment.py` and `name_faults.py` of the promise check | `publisher.pub` also has the network's key | As strict. The check's clients now require proofs, so only `FalseDenialTest` and the fault cases cover denials without that key |
 | `publish_test.cpp`, `router_network.cpp`, `peer_resolver_test.cpp`, `test_stored_releases.py`, `test_stored_installations.py` | Extracted helpers, a new parameter | The same inputs and assertions |
+| `DeltaChainTest.FixedBuild...` | One test became four | Three have the original limits. The original input, a changed file on a cancelled base, now allows a second preload. That is weaker, and the cost of not revealing the cancelled file |
+| `ProductIdentityTest` | Two pairs of versions with few common paths need a base or a channel, as do `alpha` and `beta` | Weaker by name alone, where they look like expansions that must not delete each other. `version_without_base_keeps_stale_file` has that check as an expected failure. With a base or a channel, the original trees pass |
+| `numbered_expansions_delete_each_other` | Its third check moved into that case | As strict. The two checks of deletions can now fail CI |
+| `RandomUpdateTest` | Every version without a base was fetched by a channel | Weaker, and restored: only a pair without a common majority of entries may use one, after an assertion that its fetch by name deleted nothing |
+| `test_package.py` | It waits for the scheduled switch instead of using `fetch --wait` | As strict for the example, and it adds a version that must not appear early |
+| `ScheduledSwitchTest.HolderThatLosesPower...`, `MembershipTest`, six fault cases | The exact slot in a new epoch; extracted helpers | As strict |
 
 The first four rows had one cause. The fix for undetected snapshots first made every restarted origin wait for more neighbors, and the tests were changed to match.
 The witness then removed that wait for a restart without a reboot, but the simulated origins had no witness. `OriginCluster::enable_witnesses()` gives them one.
