@@ -8,6 +8,9 @@ Case `prefetch_ignores_unresolved_peer`, found by an independent model tester (o
 
 **Fix.** It reports one silent node without an address for all such peers. The message has no field for a host name, which the node's log has.
 
+An independent model tester (review of the fixes) found `prefetch_ignores_only_unresolved_peer` and `removed_unresolved_peer_fails_prefetch`: the
+resolver reported no change of the count while no peer had an address. It now reports each change.
+
 **Cost.** An obsolete name in `peer` gives exit 3, as an obsolete address does. `--inventory` avoids that.
 
-**Tests.** The case.
+**Tests.** All these cases.

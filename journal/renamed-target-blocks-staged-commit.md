@@ -12,6 +12,9 @@ the new name.
 The first fix restarted the output for another name. An independent model tester (review of the fixes) showed that this drops the deltas of a skipped
 version: `renamed_target_repeats_delta_download` received 18 MB instead of 10.
 
+A second review found `renamed_target_loses_preload`: a preload kept the old name, and was erased after its unpublish. A preload does start again for
+another name, because it has stored all that it has received.
+
 **Cost.** None.
 
-**Tests.** Both cases.
+**Tests.** All these cases.

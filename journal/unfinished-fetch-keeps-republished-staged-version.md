@@ -13,6 +13,10 @@ the staging, so that its own download resumes.
 An independent model tester (review of the fixes) then found `killed_fetch_keeps_republished_staged_version`: a SIGKILL or a power loss skips that
 end. So the update of a directory also unstages a version that has its name and other pieces, under its lock and before its download.
 
+A second review found `running_preload_keeps_republished_staged_version` and `killed_fetch_keeps_republished_staged_file`: preloads and single files
+have no such step. Every fetch now compares a record with the staged version before its output begins. A periodic check was rejected, because it could
+take the lock while the fetch's own disk thread asks for it. The step of a directory remains for a record that arrives while the fetch has that lock.
+
 **Cost.** A router that has only an older record of the name can cost a console its staging, but not the staged files.
 
-**Tests.** Both cases.
+**Tests.** All these cases.

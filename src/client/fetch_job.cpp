@@ -56,6 +56,7 @@ FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, Fe
       timeout_(options.timeout),
       deadline_(options.deadline),
       output_(&output),
+      prepare_output_(options.prepare_output),
       resolver_(&connection.get_resolver()),
       lookup_(&connection.get_lookup()),
       consumer_(&connection.get_consumer()),
@@ -234,7 +235,7 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   const std::shared_ptr<const Manifest> previous_manifest = std::exchange(manifest_, std::move(*manifest));
   if (previous_manifest && previous_manifest->content_id == manifest_->content_id) {
     if (phase_ == Phase::kWaiting) result_ = Result<>();
-    return;
+    if (result_ || previous_manifest->name == manifest_->name || !output_->stores_name()) return;
   }
   cancel_requests();
   requested_contents_ = {manifest_->content_id};
@@ -245,6 +246,7 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
   data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
   last_progress_time_ = now;
+  if (prepare_output_) prepare_output_(*manifest_);
   output_->begin_content(now, manifest_, *this);
 }
 

@@ -86,6 +86,7 @@ class FetchJob final : private FetchOutputListener {
   Duration timeout_;
   std::optional<Duration> deadline_;
   FetchOutput* output_;
+  std::function<void(const Manifest&)> prepare_output_;
   Resolver* resolver_;
   NameLookup* lookup_;
   Consumer* consumer_;

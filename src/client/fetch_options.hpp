@@ -26,6 +26,9 @@ struct FetchOptions {
 
   /// How long the sessions stay open for FetchNode::start_next_fetch() after this fetch has succeeded.
   Duration keep_alive_time{};
+
+  /// Runs before each FetchOutput::begin_content(), unless it is empty.
+  std::function<void(const Manifest&)> prepare_output;
 };
 
 }  // namespace rankcast

@@ -103,6 +103,9 @@ class FetchOutput {
   /// name matches any.
   virtual void handle_withdrawal(const ContentReference& /*reference*/) {}
 
+  /// Returns whether begin_content() must be repeated for another name of the same content.
+  [[nodiscard]] virtual bool stores_name() const { return false; }
+
   /// While it returns true, no further generation starts.
   [[nodiscard]] virtual bool is_backlogged() const { return false; }
 

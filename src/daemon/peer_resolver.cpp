@@ -102,8 +102,7 @@ void PeerResolver::report_addresses() {
       ++unresolved_count;
     }
   }
-  if (std::ranges::equal(addresses, reported_addresses_) &&
-      (addresses.empty() || unresolved_count == reported_unresolved_count_))
+  if (std::ranges::equal(addresses, reported_addresses_) && unresolved_count == reported_unresolved_count_)
     return;
   reported_addresses_.assign(addresses.begin(), addresses.end());
   reported_unresolved_count_ = unresolved_count;

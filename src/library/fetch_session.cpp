@@ -96,6 +96,12 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   fetch_options.keep_alive_time = keep_alive_time;
   fetch_options.resolve = make_resolve_options(file_system_, options);
   output_ = unwrap_result(make_output(options));
+  // `commit` can run during the download, or after a kill.
+  fetch_options.prepare_output = [this](const Manifest& manifest) {
+    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, std::nullopt))
+      std::ignore =
+          remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
+  };
   connection.start_fetch(fetch_options, output_ ? static_cast<FetchOutput&>(*output_) : empty_output_);
   initial_counters_ = connection.get_node().get_counters();
 }
@@ -149,20 +155,19 @@ FetchSession::~FetchSession() try {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
-bool FetchSession::is_staged_version_replaced(const FetchNode& node) {
+bool FetchSession::is_staged_version_replaced(const Manifest* manifest,
+                                              const std::optional<ContentReference>& withdrawn) {
   const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
-  const std::optional<ContentReference> withdrawn = node.find_withdrawn_reference();
-  const std::shared_ptr<const Manifest> manifest = node.get_resolution().manifest;
   return staged &&
          ((withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
-          (manifest && manifest->name == staged->name && get_reference(*manifest) != staged));
+          (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged));
 }
 
 void FetchSession::check_staged_version(const FetchNode& node) {
   if (changed_output_path_.empty()) return;
   const bool is_successful = node.get_result()->has_value();
   if (is_successful && mode_ == Mode::kStage) return;
-  if (is_staged_version_replaced(node)) {
+  if (is_staged_version_replaced(node.get_resolution().manifest.get(), node.find_withdrawn_reference())) {
     // The next fetch resumes an unfinished download of the new build.
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
                                                                        : RemovalScope::kStagingRecords;
@@ -178,7 +183,7 @@ void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
   if (changed_output_path_.empty() || !resolution.is_waiting) return;
   const std::pair records(resolution.manifest, node.find_withdrawn_reference());
   if (records == checked_records_) return;
-  if (!is_staged_version_replaced(node) ||
+  if (!is_staged_version_replaced(records.first.get(), records.second) ||
       remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
     checked_records_ = records;
 }

@@ -39,8 +39,8 @@ class FetchSession {
   void check_staged_version(const FetchNode& node);
   void check_staged_version_during_wait(const FetchNode& node);
 
-  /// Returns whether the fetch has found the staged version withdrawn, or its name published again.
-  bool is_staged_version_replaced(const FetchNode& node);
+  /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again.
+  bool is_staged_version_replaced(const Manifest* manifest, const std::optional<ContentReference>& withdrawn);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;

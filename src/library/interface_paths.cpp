@@ -10,8 +10,11 @@ constexpr std::string_view kUnmeteredInterfaces = "auto";
 constexpr std::string_view kAllInterfaces = "all";
 constexpr size_t kMaxInterfacesPerTemplate = 32;
 
-/// A budget counts the IP and UDP headers too, which have at most 48 bytes per Data packet.
-constexpr uint64_t kBytesPerHeaderByte = 24;
+/// A budget counts the IP and UDP headers too, which have 28 or 48 bytes per Data packet.
+uint64_t estimate_ip_bytes(const PathProgress& traffic) {
+  const uint64_t payload_bytes = traffic.bytes_received + traffic.bytes_sent;
+  return payload_bytes + (payload_bytes / (traffic.router.starts_with('[') ? 24 : 42));
+}
 
 bool is_template(const Path& path) {
   return path.interface_name == kUnmeteredInterfaces || path.interface_name == kAllInterfaces;
@@ -69,19 +72,17 @@ void subtract_used_budgets(std::vector<Path>& paths, std::span<const PathProgres
       std::min<size_t>(traffic.size(), std::ranges::count_if(paths, std::not_fn(is_template))));
   size_t explicit_index = 0;
   for (Path& path : paths) {
-    const auto count_bytes = [](const PathProgress& used) { return used.bytes_received + used.bytes_sent; };
     uint64_t used_bytes = 0;
     if (is_template(path)) {
       for (const PathProgress& used : interface_traffic) {
         const auto interface = std::ranges::find(interfaces, used.label, &NetworkInterface::name);
         if (interface == interfaces.end() || make_interface_path(path, *interface).budget_bytes)
-          used_bytes = std::max(used_bytes, count_bytes(used));
+          used_bytes = std::max(used_bytes, estimate_ip_bytes(used));
       }
     } else if (explicit_index < traffic.size()) {
-      used_bytes = count_bytes(traffic[explicit_index++]);
+      used_bytes = estimate_ip_bytes(traffic[explicit_index++]);
     }
-    if (path.budget_bytes)
-      *path.budget_bytes -= std::min(*path.budget_bytes, used_bytes + (used_bytes / kBytesPerHeaderByte));
+    if (path.budget_bytes) *path.budget_bytes -= std::min(*path.budget_bytes, used_bytes);
   }
 }
 

@@ -51,6 +51,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     obsolete_versions_.push_back(reference);
   }
 
+  [[nodiscard]] bool stores_name() const override { return role_ == PreloadRole::kPreload; }
   [[nodiscard]] bool is_backlogged() const override { return output_->is_backlogged(); }
   [[nodiscard]] bool has_pending_work() const override {
     return read_count_ > 0 || output_->has_pending_work();

@@ -35,11 +35,12 @@ TEST(PeerResolverTest, ChangesTheAddressOnlyWhenDnsNoLongerListsIt) {
       .retry_interval = 1ms,
   });
   resolver.set_peers({"peer.test:1"});
+  report_signal.acquire();  // The first lookup fails, which changes the count of unresolved peers.
   report_signal.acquire();
   report_signal.acquire();
   resolver.set_peers({});
   report_signal.acquire();
-  EXPECT_THAT(reports, testing::ElementsAre(Addresses{first}, Addresses{second}, Addresses{}));
+  EXPECT_THAT(reports, testing::ElementsAre(Addresses{}, Addresses{first}, Addresses{second}, Addresses{}));
 }
 
 TEST(PeerResolverTest, ChangesToAnAddressThatRespondsAndKeepsIt) {
