@@ -1,10 +1,13 @@
-# Cancelling a second name with other bases removes a rollback delta
+# Cancelling a second name of a file removed a released rollback delta
 
-A model developer found it while fixing [the shared deltas](other-product-keeps-cancelled-rollback-delta.md) of two names of one single file. The case
-`cancelled_name_with_other_bases_removes_rollback_delta` is an expected failure; this bug is open, and release `968c958` has it too.
+A model developer found the case `cancelled_name_with_other_bases_removes_rollback_delta` while fixing [the shared deltas](other-product-keeps-cancelled-rollback-delta.md) of two names of one single file.
 
-The second publish gives the shared delta its own timestamp. `unpublish` recognizes the first name only by an equal `bases` record, so it removes the delta, and a rollback takes 3.07 MB instead of 6 kB.
-Publishing the first name again with its `--base` restores it.
+The second publish gave the shared delta its own timestamp. `unpublish` recognizes the first name only by an equal `bases` record, so it removed the delta, and a rollback took 3.07 MB instead of 6 kB.
 
-A publish under embargo could skip each delta and route record that a released version already has. That needs a listing of all names before those uploads, which fails while the origins reach each other only through the
-publisher. It was not built.
+We first left it open, because skipping such deltas needs a listing of all names in each publish. But the vote returns the manifest that it has replaced. Only if that has another timestamp, a publish under embargo
+lists the names, and restores the timestamp unless it belongs to another version under embargo.
+
+The cost is that listing and a second vote. If the first name is unpublished before the release of the second, the second has no known base, and its own `unpublish` neither repairs its chain nor warns.
+Publishing it again with `--base` after its release restores that relation.
+
+Test: the case.

@@ -95,11 +95,27 @@ bool is_owner_published(const PublisherContext& context, const ContentReference&
   return read_name(context, owner.name).find_manifest(owner) != nullptr;
 }
 
+/// Two names of one single file share their deltas. Those of a released name keep its timestamp, so that the
+/// cancellation of the other name does not remove them.
+void restore_released_timestamp(const PublisherContext& context, const UploadOutcome& upload) {
+  if (!upload.replaced_manifest || upload.replaced_manifest->timestamp == upload.manifest.timestamp) return;
+  const uint64_t timestamp = upload.replaced_manifest->timestamp;
+  if (std::ranges::none_of(list_manifests(context, "/"), [&](const Manifest& manifest) {
+        return manifest.is_embargoed() && manifest.timestamp == timestamp;
+      }))
+    set_internal_timestamps(context, {upload.manifest}, timestamp);
+}
+
+bool is_embargoed_file(const PublishOutcome& outcome) {
+  return outcome.manifest.is_embargoed() && outcome.tree->summary.file_hash.has_value();
+}
+
 /// Publishes a rollback delta or a waypoint record. An earlier publish can have stored an equivalent one.
 /// It has data of the version under which it is named, and must not outlive that version. An unpublish lists
 /// such names after its vote, so either it finds this one, or the second check finds its tombstone.
 void upload_internal_content(const PublisherContext& context, PublisherOptions options,
-                             const std::string& name, const std::filesystem::path& path) {
+                             const std::string& name, const std::filesystem::path& path,
+                             bool keeps_released_timestamp) {
   context.check_cancellation();
   options.faces = make_face_options(Role::kPublisher, context.identity);
   options.name = get_or_throw(parse_name(name));
@@ -118,9 +134,10 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
     return is_orphaned;
   };
   try {
-    upload_content(context, options, check_owner);
+    const UploadOutcome upload = upload_content(context, options, check_owner);
     is_uploaded = true;
-    withdraw_if_orphaned(context);
+    if (!withdraw_if_orphaned(context) && keeps_released_timestamp)
+      restore_released_timestamp(context, upload);
   } catch (const CommandError& error) {
     if (!withdraw_if_orphaned(context.copy_for_cleanup()) && error.get_code() != ErrorCode::kConflict) throw;
   }
@@ -135,7 +152,7 @@ void upload_waypoint_records(const PublisherContext& context, const PublisherOpt
     const std::filesystem::path path = temporary_directory / fmt::format("record-{}", uploads.size());
     get_or_throw(get_or_throw(file_system.open_file(path, OpenMode::kReadWriteOrCreate))->write_at(0, bytes));
     uploads.push_back(std::async(std::launch::async, upload_internal_content, context.copy_without_handlers(),
-                                 options, name, path));
+                                 options, name, path, is_embargoed_file(outcome)));
   }
   for (std::future<void>& upload : uploads) context.wait_for_call(upload);
 }
@@ -158,7 +175,10 @@ void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
     options.timestamp = rollback.source_timestamp.value_or(outcome.manifest.timestamp);
     run_or_warn(
         fmt::format("{} to {}", rollback.source_timestamp ? "an update" : "a rollback", rollback.target_name),
-        [&] { upload_internal_content(context, options, rollback.name, rollback.path); });
+        [&] {
+          upload_internal_content(context, options, rollback.name, rollback.path,
+                                  is_embargoed_file(outcome) && !rollback.source_timestamp);
+        });
   }
   options.timestamp = outcome.manifest.timestamp;
   run_or_warn("an indirect rollback",
