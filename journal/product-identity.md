@@ -65,8 +65,9 @@ A second review found seven more.
   that deletes in one deletes in the other, so the files stay, and the fetch warns.
 - A numbered expansion with its numbered game as `--base` (`apps/441` from `apps/440`) is the publisher's statement of a new version.
 - So is `1.0-moon` with `1.0` as `--base`, if it changes the game's executable: it equals `1.0-hotfix`.
-- If 968c958 has merged a product with one that has no number (`1.0` and `moon`), the second name looks like a channel. A first fetch of a new version by a channel
-  deletes the installed one of the two once more, as that release does, and they are separate afterwards.
+- If 968c958 has merged a game with an expansion whose names have no number, and a new version of the expansion changes the game's program, its first fetch by a
+  channel looks like an update. It deletes the game once more, as that release does.
+- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md).
 
 **Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs and no changed one, with less than half of the bytes in common, or
 with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice. A suspect record costs one lookup and one index.

@@ -130,6 +130,11 @@ class FileOverlap {
            (has_common_majority() && is_version_mostly_installed());
   }
 
+  /// Returns whether either can be an expansion that has an earlier version of the other as `--base`.
+  [[nodiscard]] bool resembles_game_and_expansion() const {
+    return version_.is_mostly_retired() || !keeps_or_updates_programs();
+  }
+
   /// An index lists only the paths that the last few versions on its branch have dropped.
   [[nodiscard]] bool has_partial_lineage() const {
     return installed_.retired_count + version_.retired_count > 0 && has_common_majority();
@@ -256,7 +261,11 @@ bool is_derived_version(std::span<const ProductRecord> records, const ProductRec
   if (!overlap.has_common_majority() && !overlap.has_changed_program() &&
       has_other_base(records, record, index))
     return false;
-  return has_numbered_name(record, request, [&](const std::string& /*other_name*/, bool has_common_pattern) {
+  return has_numbered_name(record, request, [&](const std::string& other_name, bool has_common_pattern) {
+    // An earlier version cannot have dropped the paths of a later one, so the files are an expansion's.
+    if (!has_confirmed_name(record, other_name) && has_lower_number(other_name, request.version_name) &&
+        overlap.has_lineage() && !overlap.is_product_mostly_retired())
+      return false;
     if (has_common_pattern) {
       return overlap.has_lineage() || overlap.has_partial_lineage() ||
              overlap.has_common_history(record, index.retired_files);
@@ -296,11 +305,12 @@ bool is_overwritten_product(const ProductRecord& record, const std::string& name
 }
 
 /// Returns whether an unconfirmed channel of `record` is that of its files.
-bool is_trusted_channel(const ProductRecord& record, const ProductRequest& request) {
+bool is_trusted_channel(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
   const std::string& name = request.version_name;
   if (is_merged_record(record, request)) return false;
-  // The version was installed before, so the channel has gone back, or another product has replaced it.
-  return !record.keys.contains(name) || std::ranges::all_of(record.keys, [&](const std::string& key) {
+  // If the version was installed before, the channel has gone back, or another product has replaced it.
+  if (!record.keys.contains(name) && !FileOverlap(record, index).resembles_game_and_expansion()) return true;
+  return std::ranges::all_of(record.keys, [&](const std::string& key) {
     return !is_name_key(key) || key == request.requested_name || are_numbered_alike(key, name);
   });
 }
@@ -325,7 +335,7 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
   const std::string& channel = request.requested_name;
   if (has_confirmed_name(record, name) || has_confirmed_name(record, channel)) return true;
   if (is_name_key(channel) && channel != name && record.keys.contains(channel) &&
-      is_trusted_channel(record, request))
+      is_trusted_channel(record, request, index))
     return true;
   // Release 968c958 has also merged "dlc/1001" and "dlc/1002", whose names look like those of versions.
   const auto is_requested = [&](const std::string& key) { return key == name || key == channel; };
