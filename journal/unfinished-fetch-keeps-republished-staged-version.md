@@ -17,6 +17,9 @@ A second review found `running_preload_keeps_republished_staged_version` and `ki
 have no such step. Every fetch now compares a record with the staged version before its output begins. A periodic check was rejected, because it could
 take the lock while the fetch's own disk thread asks for it. The step of a directory remains for a record that arrives while the fetch has that lock.
 
+A third review found `stale_record_unstages_current_version`: the first record can come from a cut-off router, and be the withdrawn predecessor of
+the staged build. The staging now records its manifest's timestamp, and only a later one unstages it that early.
+
 **Cost.** A router that has only an older record of the name can cost a console its staging, but not the staged files.
 
 **Tests.** All these cases.

@@ -96,9 +96,10 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   fetch_options.keep_alive_time = keep_alive_time;
   fetch_options.resolve = make_resolve_options(file_system_, options);
   output_ = unwrap_result(make_output(options));
-  // `commit` can run during the download, or after a kill.
+  // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest) {
-    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, std::nullopt))
+    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, std::nullopt) &&
+        manifest.timestamp > read_staged_timestamp(file_system_, changed_output_path_))
       std::ignore =
           remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
   };

@@ -28,6 +28,7 @@ SourceRecorder make_source_recorder(FileSystem& file_system, const std::filesyst
                                     StagedSource source, const Manifest& version,
                                     const OutputOptions& options) {
   source.version = get_reference(version);
+  source.timestamp = version.timestamp;
   return [&file_system, output_path, source, get_version_name = options.get_version_name]() mutable {
     if (get_version_name) source.version.name = get_version_name();
     return record_staged_source(file_system, output_path, source);

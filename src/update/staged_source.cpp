@@ -1,5 +1,7 @@
 #include "update/staged_source.hpp"
 
+#include <charconv>
+
 #include "client/channel_state.hpp"
 #include "update/state_file.hpp"
 
@@ -7,6 +9,9 @@ namespace rankcast {
 namespace {
 
 constexpr std::string_view kStagedSourceName = "staged-source";
+
+/// It starts the last field, which earlier releases take for a channel record that matches none.
+constexpr std::string_view kTimestampPrefix = "timestamp ";
 
 /// The fields of the record are strings. The channel records that do not replace the version follow these.
 enum SourceField : uint8_t { kVersionField, kRequestedNameField, kChannelDirectoryField, kSourceFieldCount };
@@ -62,6 +67,7 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
     if (record.sequence_number < sequence_number || std::ranges::count(source.initial_records, record) > 0)
       fields.push_back(format_record_field(record, true));
   }
+  fields.push_back(fmt::format("{}{}", kTimestampPrefix, source.timestamp));
   return write_state_file(file_system,
                           StateDirectory::find_path(file_system, output_path) / kStagedSourceName,
                           [&](const BlockHandler& handle_block) {
@@ -82,6 +88,16 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
   const Result<ContentReference> version =
       parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
   return version ? std::optional(*version) : std::nullopt;
+}
+
+uint64_t read_staged_timestamp(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const auto fields = read_source_fields(file_system, StateDirectory::find_path(file_system, output_path));
+  uint64_t timestamp = 0;
+  if (fields.size() > kSourceFieldCount && fields.back().starts_with(kTimestampPrefix)) {
+    const std::string_view digits = std::string_view(fields.back()).substr(kTimestampPrefix.size());
+    std::from_chars(digits.begin(), digits.end(), timestamp);
+  }
+  return timestamp;
 }
 
 Result<> check_staged_source(const StateDirectory& state) {

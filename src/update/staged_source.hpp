@@ -12,6 +12,7 @@ namespace rankcast {
 
 struct StagedSource {
   ContentReference version;
+  uint64_t timestamp = 0;      ///< Of its manifest.
   std::string requested_name;  ///< It differs from the name of the version if it is a channel.
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
 
@@ -31,6 +32,9 @@ bool has_staged_source(FileSystem& file_system, const std::filesystem::path& out
 /// Returns no value if no version is staged.
 std::optional<ContentReference> read_staged_version(FileSystem& file_system,
                                                     const std::filesystem::path& output_path);
+
+/// Returns 0 if no version is staged, or if an earlier release has staged it.
+uint64_t read_staged_timestamp(FileSystem& file_system, const std::filesystem::path& output_path);
 
 /// Fails with ErrorCode::kNotFound if the console has since saved a record that moves the channel elsewhere.
 Result<> check_staged_source(const StateDirectory& state);
