@@ -162,12 +162,16 @@ void EndpointSelector::close_congested_endpoints(TimePoint now) {
   Endpoints active = table_->list_endpoints(
       [](const Endpoint& endpoint) { return endpoint.state == EndpointState::kActive; });
   if (active.empty()) return;
-  active.erase(std::ranges::max_element(
-      active, {}, [](const Endpoint* endpoint) { return endpoint->face.round_slice_count; }));
+  const auto main = std::ranges::max_element(
+      active, {}, [](const Endpoint* endpoint) { return endpoint->face.round_slice_count; });
+  const bool is_main_draining = (*main)->is_draining();
+  active.erase(main);
   const double min_pps = std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps);
   for (const Endpoint* endpoint : active) {
     const FaceMeasurement& face = endpoint->face;
-    if (round.get_goodput_pps(*endpoint) < min_pps ||
+    // The requests of a slow path stay with the draining router for seconds, so its replacement idles.
+    const bool is_replacement = is_main_draining && !endpoint->is_draining() && can_deliver(*endpoint);
+    if ((round.get_goodput_pps(*endpoint) < min_pps && !is_replacement) ||
         is_loss_heavy(face.round_lost_count, face.round_slice_count))
       close_endpoint(now, *endpoint,
                      face.round_slice_count + face.round_lost_count > 0 ? CloseReason::kCongested
@@ -388,10 +392,12 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
       leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.is_in_group;
   if (has_timed_out && is_fallback && (leaving.is_draining() || !is_udp_policed))
     required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
-  if (other_pps > std::max(required_pps, 0.0)) {
+  const bool has_replacement =
+      leaving.is_draining() && !open.front()->is_draining() && can_deliver(*open.front());
+  if (other_pps > std::max(required_pps, 0.0) || (has_timed_out && has_replacement)) {
     close_endpoint(now, leaving);
     schedule_cycle(is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
-  } else if (has_timed_out || other_pps == 0) {
+  } else if (has_timed_out || (other_pps == 0 && !has_replacement)) {
     table_->set_state(now, leaving, EndpointState::kActive);
     // A face that has learned the rate of a policer would not notice its removal.
     if (leaving.is_tcp()) table_->close_endpoints(now, std::not_fn(&Endpoint::is_tcp));
@@ -413,6 +419,12 @@ void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, C
 void EndpointSelector::schedule_cycle(Duration interval) {
   cycle_interval_ = std::clamp(interval, kMinCycleInterval, kMaxCycleInterval);
   cycle_delay_ = add_jitter(cycle_interval_, random_);
+}
+
+bool EndpointSelector::can_deliver(const Endpoint& endpoint) const {
+  const NextHopStatus& status = endpoint.face.status;
+  return endpoint.has_delivered() && table_->get_face(endpoint).state == FaceState::kUp &&
+         !status.is_quarantined && !status.last_nack_reason && !endpoint.face.is_losing_all_data;
 }
 
 bool EndpointSelector::is_only_source(const Endpoint& endpoint) const {
