@@ -1,5 +1,6 @@
 #include "consumer/consumer.hpp"
 
+#include <ranges>
 #include <utility>
 
 #include "consumer/client_strategy.hpp"
@@ -45,6 +46,7 @@ class Consumer::Implementation {
   void refresh_routes(TimePoint now);
   void run_periodic_check(TimePoint now);
   void update_fetch(TimePoint now, GenerationFetch& fetch);
+  void remove_satisfied_requests(TimePoint now, const GenerationFetch& fetch);
   void verify_fetch(TimePoint now, GenerationFetch& fetch);
   void remove_slices(ContentFetch& content, const NextHop& hop);
   void deliver_generation(TimePoint now, GenerationFetch& fetch,
@@ -135,7 +137,7 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
   if (fetch.cached_page) {
     deliver_generation(now, fetch, fetch.cached_page);
   } else if (fetch.get_ranks() == fetch.full_ranks) {
-    tables_.requests.remove_requests(fetch);
+    remove_satisfied_requests(now, fetch);
     verify_fetch(now, fetch);
   } else if (sum_counts(fetch.get_unassigned_counts()) > 0) {
     sender_.assign_urgent_demand(now, fetch);
@@ -145,6 +147,21 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
     const GenerationKey key = fetch.key;
     if (fetch.attempt)
       delegate_->handle_partial_generation(now, key, fetch.attempt->decoder.make_partial_generation());
+  }
+}
+
+// The slices of a quarantined hop are likely to be wrong, so reservations stay until the verification.
+void Consumer::Implementation::remove_satisfied_requests(TimePoint now, const GenerationFetch& fetch) {
+  if (fetch.request_tags.empty()) return;
+  const bool is_suspect =
+      std::ranges::any_of(fetch.attempt->sources, [&](const DecodeAttempt::Source& source) {
+        const NextHop* hop = tables_.hops.find_hop(source.face_id);
+        return hop != nullptr && hop->is_quarantined(now);
+      });
+  const std::vector<uint64_t> tags = fetch.request_tags;
+  for (const uint64_t tag : std::views::reverse(tags)) {
+    if (!is_suspect || tables_.requests.get_request(tag).kind != RequestKind::kReservation)
+      tables_.requests.remove_request(tag);
   }
 }
 

@@ -176,7 +176,11 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
   if (wait <
       move.target->quarantine.get_min_wait_before_move(now, request.hop->quarantine, fetch.failure_count))
     return;
-  if (wait >= kMinReservedWait && tables_->requests.is_oldest_waiting_request(move.tag))
+  // A move to a quarantined hop is likely to fail, and any request can be the one that its hop has expedited.
+  const bool is_likely_to_return =
+      move.target->is_quarantined(now) && request.state == OutstandingRequest::State::kWaiting;
+  if (wait >= kMinReservedWait &&
+      (is_likely_to_return || tables_->requests.is_oldest_waiting_request(move.tag)))
     send_reservation(now, fetch, *request.hop);
   ++fetch.move_count;
   fetch.move_target = move.target->face_id;

@@ -131,6 +131,10 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
   tables_->requests.count_slice(tag, slice.stripe);
 
+  if (fetch.attempt && fetch.attempt->decoded) {  // A reservation can outlast the decoding.
+    handle_late_slice(hop.face_id);
+    return;
+  }
   if (!fetch.attempt) create_decoder(fetch);
   ++tables_->counters.slices_received;
   const bool is_innovative = add_slice(*fetch.attempt, source, slice);

@@ -251,6 +251,27 @@ TEST_F(ConsumerTest, UsesQuarantinedFaceIfTheOtherNeverAnswers) {
   EXPECT_TRUE(wait_for_content(10s));
 }
 
+TEST_F(ConsumerTest, EachMoveToAQuarantinedFaceLeavesAReservation) {
+  MemoryServer& intact_server = add_server(100, 20ms);
+  intact_server.behavior = MemoryServer::Behavior::kWait;
+  add_server(100, 20ms).corruption.probability = 1;
+  request_content(4 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return !quarantined_faces_.empty(); }, 5s));
+  network_.run_for(500ms);
+  const auto count_requested_generations = [&] {
+    std::set<GenerationKey> keys;
+    for (const auto& [request_id, key] :
+         intact_server.faces.list_open_interests(intact_server.faces.list_faces().at(0)))
+      keys.insert(key);
+    return keys.size();
+  };
+  const size_t initial_count = count_requested_generations();
+  const size_t initial_cancel_count = intact_server.cancel_count;
+  ASSERT_GT(initial_count, 1);
+  EXPECT_FALSE(network_.run_until([&] { return count_requested_generations() < initial_count; }, 8s));
+  EXPECT_GT(intact_server.cancel_count, initial_cancel_count);
+}
+
 TEST_F(ConsumerTest, RefetchDoesNotAlternateBetweenFacesThatNeverAnswer) {
   MemoryServer& clean_server = add_server(100, 20ms);
   for (int count = 0; count < 2; ++count) add_server(100, 20ms).corruption.probability = 1;
