@@ -15,13 +15,13 @@ needs only replies, and no connection. A stalled path without a responding route
 The router's kernel sends a SYN-ACK, and repeats it if it is lost. The client's kernel resets one that arrives, so a probe needs neither a place in the accept queue
 nor a TLS handshake. The ordinary attempts then connect.
 
-A path on which UDP has delivered sends no probes, because its Hellos do the same. Nor does one whose router is known only from a referral, which can name any host.
+A path on which UDP has delivered or [has a session](waiting-console-sends-syn-probes.md) sends no probes, because its Hellos do the same. Nor does one whose router is known only from a referral, which can name any host.
 
 The case's fetch takes 14.3 s, and 17.2 s with a burst of 800 packets (one run each). The same burst over UDP gives 14.8 s.
 
 ## Cost
 
-Up to 400 SYNs per stall, each with a SYN-ACK, a reset and possibly an entry in a NAT. The path's `budget` does not count them. A burst of several thousand packets still outlasts the probes.
+Up to 400 SYNs per stall, each with a reply and a reset, and [24 entries in a NAT](syn-probes-exhaust-connection-limit.md). Windows and other ports send no probes. The path's `budget` does not count them. A burst of several thousand packets still outlasts the probes.
 
 ## Test
 

@@ -41,6 +41,10 @@ class ConnectionDriver {
   /// Connects to `path.remote` over the link of `path.socket_index`. Datagrams may be sent at once.
   virtual ConnectionId open_connection(const NetworkPath& path, SegmentSize segment_size) = 0;
 
+  /// Sends a SYN to `path.remote`, and abandons the handshake. The probes must share a few source ports,
+  /// because a gateway tracks each port for minutes. A driver that cannot choose them sends nothing.
+  virtual void send_syn_probe(const NetworkPath& /*path*/) {}
+
   /// The datagrams that the connection has not delivered yet can be lost. It may be closed already.
   virtual void close_connection(ConnectionId connection_id) = 0;
 

@@ -33,7 +33,7 @@ constexpr int kBudgetFeedbackDelays = 4;
 constexpr Duration kSynProbeDelay = 1s;
 constexpr int kSynProbesPerUpdate = 2;
 
-/// Each probe can occupy an entry of a NAT.
+/// The probes of 10 s.
 constexpr int kMaxSynProbeCount = 400;
 
 /// The deliveries of the paths of a fetch, or of the faces of a path.
@@ -308,6 +308,11 @@ void PathSet::update_stall(TimePoint now, Path& path, uint64_t lost_packet_count
 // too, but after a partition they would all complete their handshakes.
 void PathSet::send_syn_probes(TimePoint now, Path& path) {
   Stall& stall = *path.stall;
+  // A waiting console shows only by its session that UDP works.
+  if (std::ranges::any_of(path.table.get_endpoints(), [&](const Endpoint& endpoint) {
+        return endpoint.is_open() && !endpoint.is_tcp() && path.table.get_face(endpoint).has_had_session();
+      }))
+    stall.syn_probe_time = kNoDeadline;
   if (now < stall.syn_probe_time || stall.syn_probe_count >= kMaxSynProbeCount) return;
   const TimePoint progress_time = path.table.get_progress_time();
   const Endpoint* target = nullptr;

@@ -46,8 +46,7 @@ class FaceTable final : public Node {
   /// Until `start_time`, a new TCP face opens only one connection.
   void delay_connection_race(FaceId face_id, TimePoint start_time);
 
-  /// The next poll() opens a connection to the router of a TCP face, and closes it at once. The router's
-  /// kernel answers the SYN, but the handshake does not complete.
+  /// The next poll() calls ConnectionDriver::send_syn_probe() for the router of a TCP face.
   void send_syn_probe(FaceId face_id);
 
   /// The next poll() notifies the neighbor, ends the session and removes the face.

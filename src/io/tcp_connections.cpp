@@ -84,6 +84,15 @@ std::unique_ptr<StreamSocket> TcpConnections::connect_socket(const LocalLink& li
   return socket->start_watching() ? std::move(socket) : nullptr;
 }
 
+void TcpConnections::send_syn_probe(const NetworkPath& path) {
+  const std::optional<LocalLink>& link = get_local_link(path.socket_index);
+  if (!link) return;
+  uint16_t& port = syn_probe_ports_[syn_probe_count_++ % syn_probe_ports_.size()];
+  const FileDescriptor socket = connect_tcp_socket(*link, path.remote, SegmentSize::kDefault, port);
+  // Another socket may have taken the port.
+  port = socket.is_valid() ? get_bound_address(socket.get()).port : 0;
+}
+
 void TcpConnections::handle_first_datagram(const NetworkPath& path) {
   if (listener_) listener_->finish_handshake(path.connection_id, path.remote.ip);
 }

@@ -33,7 +33,12 @@ class TcpConnections final : public TlsConnections {
 
   void collect_metrics(MetricList& metrics) const override;
 
+  void send_syn_probe(const NetworkPath& path) override;
+
  private:
+  /// Linux answers a new SYN on a half-open connection at most twice per second.
+  static constexpr size_t kSynProbePortCount = 24;
+
   std::unique_ptr<StreamSocket> connect_socket(const LocalLink& link, const NetworkPath& path,
                                                SegmentSize segment_size) override;
   void handle_first_datagram(const NetworkPath& path) override;
@@ -51,6 +56,8 @@ class TcpConnections final : public TlsConnections {
   std::optional<TcpListener> listener_;
   std::function<void(FileDescriptor)> plaintext_handler_;
   bool is_listener_watched_ = true;
+  std::array<uint16_t, kSynProbePortCount> syn_probe_ports_{};
+  size_t syn_probe_count_ = 0;
 };
 
 }  // namespace rankcast

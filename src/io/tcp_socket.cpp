@@ -79,14 +79,17 @@ Result<> enable_bbr(int descriptor) {
 }
 
 FileDescriptor connect_tcp_socket(const LocalLink& link, const SocketAddress& remote,
-                                  SegmentSize segment_size) {
+                                  SegmentSize segment_size, uint16_t source_port) {
   FileDescriptor descriptor = open_tcp_socket(remote.ip);
   if (segment_size == SegmentSize::kMinimum)
     set_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, kMinimumSegmentBytes);
   NativeAddress native = to_native_address(remote);
+  const bool has_source_address = !is_wildcard(link.source_address);
+  const IpAddress wildcard = remote.ip.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
+  const SocketAddress source{has_source_address ? link.source_address : wildcard, source_port};
   const bool is_connecting =
       bind_to_interface(descriptor.get(), link.interface_name) &&
-      (is_wildcard(link.source_address) || bind_tcp_socket(descriptor.get(), {link.source_address})) &&
+      ((!has_source_address && source_port == 0) || bind_tcp_socket(descriptor.get(), source)) &&
       (::connect(descriptor.get(), native.get(), native.size_bytes) == 0 || errno == EINPROGRESS);
   return is_connecting ? std::move(descriptor) : FileDescriptor();
 }

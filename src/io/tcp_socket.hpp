@@ -18,6 +18,6 @@ Result<> enable_bbr(int descriptor);
 
 /// Starts to connect. The result is invalid if that has failed at once.
 FileDescriptor connect_tcp_socket(const LocalLink& link, const SocketAddress& remote,
-                                  SegmentSize segment_size);
+                                  SegmentSize segment_size, uint16_t source_port = 0);
 
 }  // namespace rankcast

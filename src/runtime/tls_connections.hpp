@@ -39,6 +39,8 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
   std::vector<ConnectionEvent> take_events() final { return std::exchange(events_, {}); }
 
  protected:
+  const std::optional<LocalLink>& get_local_link(uint16_t socket_index) { return local_links_[socket_index]; }
+
   /// Flooded connections delay timers and UDP by at most this much input.
   static constexpr size_t kMaxRecordsPerPoll = 32;
 

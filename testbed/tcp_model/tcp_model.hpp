@@ -34,6 +34,9 @@ class TcpModel final : public ConnectionDriver {
   void discard_connections();
 
   ConnectionId open_connection(const NetworkPath& path, SegmentSize segment_size) override;
+  void send_syn_probe(const NetworkPath& path) override {
+    close_connection(open_connection(path, SegmentSize::kDefault));
+  }
   void close_connection(ConnectionId connection_id) override;
   size_t get_writable_bytes(ConnectionId connection_id) override;
   std::vector<ConnectionEvent> take_events() override;

@@ -150,8 +150,7 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
     if (const auto entry = connections_.find(connection_id); entry != connections_.end())
       open_probe_connection(entry->second, sink);
   }
-  for (const NetworkPath& path : std::exchange(syn_probe_paths_, {}))
-    discard_connection(driver->open_connection(path, SegmentSize::kDefault));
+  for (const NetworkPath& path : std::exchange(syn_probe_paths_, {})) driver->send_syn_probe(path);
   probe_sender_.send_probes(now, context_->options.probe_clock, sink);
 }
 
