@@ -21,7 +21,7 @@ The case's fetch takes 14.3 s, and 17.2 s with a burst of 800 packets (one run e
 
 ## Cost
 
-Up to 400 SYNs per stall, each with a reply and a reset, and [24 entries in a NAT](syn-probes-exhaust-connection-limit.md). Windows and other ports send no probes. The path's `budget` does not count them. A burst of several thousand packets still outlasts the probes.
+Up to 400 SYNs per stall, each with a reply and a reset, and [24 entries in a NAT](syn-probes-exhaust-connection-limit.md). Windows and other ports send no probes. A burst of several thousand packets still outlasts the probes.
 
 ## Test
 

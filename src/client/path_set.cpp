@@ -36,6 +36,12 @@ constexpr int kSynProbesPerUpdate = 2;
 /// The probes of 10 s.
 constexpr int kMaxSynProbeCount = 400;
 
+/// The SYN, the reply and the reset over IPv6.
+constexpr uint64_t kSynProbeBytes = 220;
+
+/// The probes of one stall use at most a tenth of the remaining budget.
+constexpr uint64_t kMinSynProbeBudgetBytes = 10 * kSynProbeBytes * kMaxSynProbeCount;
+
 /// The deliveries of the paths of a fetch, or of the faces of a path.
 struct GoodputTotal {
   double goodput_pps = 0;
@@ -314,6 +320,7 @@ void PathSet::send_syn_probes(TimePoint now, Path& path) {
       }))
     stall.syn_probe_time = kNoDeadline;
   if (now < stall.syn_probe_time || stall.syn_probe_count >= kMaxSynProbeCount) return;
+  if (path.ip_bytes + kMinSynProbeBudgetBytes > path.options.budget_bytes.value_or(UINT64_MAX)) return;
   const TimePoint progress_time = path.table.get_progress_time();
   const Endpoint* target = nullptr;
   for (const Endpoint& endpoint : path.table.get_endpoints()) {
@@ -330,6 +337,7 @@ void PathSet::send_syn_probes(TimePoint now, Path& path) {
   if (target == nullptr) return;
   for (int count = 0; count < kSynProbesPerUpdate; ++count) faces_->send_syn_probe(target->face_id);
   stall.syn_probe_count += kSynProbesPerUpdate;
+  path.ip_bytes += kSynProbesPerUpdate * kSynProbeBytes;
 }
 
 /// Divides the rate limit in proportion to recent deliveries.

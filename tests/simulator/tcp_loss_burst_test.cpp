@@ -9,7 +9,7 @@ namespace {
 
 class TcpLossBurstTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void start_fetch() {
     ASSERT_TRUE(simulation_.run_setup());
     simulation_.get_network().set_packet_filter(std::bind_front(&TcpLossBurstTest::filter_packet, this));
   }
@@ -19,6 +19,7 @@ class TcpLossBurstTest : public testing::Test {
   size_t remaining_loss_count_ = 0;
   size_t delivered_bytes_ = 0;
   size_t syn_count_ = 0;
+  std::optional<uint64_t> budget_bytes_;
 
  private:
   bool filter_packet(const SentPacket& packet) {
@@ -48,10 +49,15 @@ backbone = {downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 4}
 blocked = {downlink_mbps = 5, uplink_mbps = 5, rtt_ms = 20, udp = "blocked"}
 )")
                            .value();
-  Simulation simulation_{scenario_, SimulationOptions{.payload_mode = PayloadMode::kOmitted}};
+  Simulation simulation_{
+      scenario_, SimulationOptions{.payload_mode = PayloadMode::kOmitted,
+                                   .configure_fetch = [this](size_t /*host_index*/, FetchOptions& options) {
+                                     options.paths.at(0).budget_bytes = budget_bytes_;
+                                   }}};
 };
 
 TEST_F(TcpLossBurstTest, ResumesAfterABurstOfHundredsOfPackets) {
+  start_fetch();
   run_for(2s);
   remaining_loss_count_ = 390;
   delivered_bytes_ = 0;
@@ -60,23 +66,34 @@ TEST_F(TcpLossBurstTest, ResumesAfterABurstOfHundredsOfPackets) {
 }
 
 TEST_F(TcpLossBurstTest, StartsAfterABurstOfHundredsOfPackets) {
+  start_fetch();
   remaining_loss_count_ = 390;
   run_for(12s);
   EXPECT_GT(delivered_bytes_, 500'000);
 }
 
 TEST_F(TcpLossBurstTest, SendsNoProbesOnAWorkingPath) {
+  start_fetch();
   run_for(15s);
   EXPECT_LE(syn_count_, 3);
 }
 
 TEST_F(TcpLossBurstTest, LimitsTheProbesOfAnOutage) {
+  start_fetch();
   run_for(2s);
   remaining_loss_count_ = SIZE_MAX;
   run_for(15s);
   EXPECT_LT(std::exchange(syn_count_, 0), 460);
   run_for(7s);
   EXPECT_LE(syn_count_, 8);
+}
+
+TEST_F(TcpLossBurstTest, SendsNoProbesWithASmallBudget) {
+  budget_bytes_ = 500'000;
+  start_fetch();
+  remaining_loss_count_ = SIZE_MAX;
+  run_for(15s);
+  EXPECT_LT(syn_count_, 60);
 }
 
 }  // namespace
