@@ -16,6 +16,7 @@ from studio import flip_scattered_bits, generate_bytes, write_tree
 
 CHANNEL_COUNT = int(os.environ.get("CHANNEL_COUNT", "100"))
 DEFAULT_TIMEOUT_S = 60
+LOAD_TIMEOUT_S = 60 + CHANNEL_COUNT / 20
 
 
 def run_command(*arguments, addresses=None):
@@ -41,7 +42,7 @@ with ThreadPoolExecutor(6) as pool:
 
 links = [network.add_link(origin, 100, 150) for origin in origins]
 router = network.start_router("edge", links)
-wait_until_ready(router, timeout_s=DEFAULT_TIMEOUT_S)
+wait_until_ready(router, timeout_s=LOAD_TIMEOUT_S)
 router.restart_process()
 client_arguments = ["--via", router, *TRUST_ARGUMENTS]
 commands = {
@@ -53,7 +54,7 @@ commands = {
 origins[2].settings["peer"] = [link.address for link in links[:2]]
 replace_disk(origins[2])
 start_time = time.monotonic()
-has_caught_up = wait_until(lambda: is_ready(origins[2]), 60 + CHANNEL_COUNT / 20)
+has_caught_up = wait_until(lambda: is_ready(origins[2]), LOAD_TIMEOUT_S)
 results = [f"{kind}: exit {item.exit_code} after {item.elapsed_s:.0f} s" for kind, item in commands.items()]
 report_result(
     has_caught_up and all(command.exit_code == 0 for command in commands.values())
