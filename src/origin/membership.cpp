@@ -41,6 +41,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   previous_origin_count_ = record_.origin_count;
+  previous_configured_count_ = record_.configured_count;
   if (configured_count > 0 && configured_count != record_.configured_count)
     record_.origin_count = record_.configured_count = configured_count;
   write_record();
@@ -279,7 +280,13 @@ void Membership::reserve_round(uint64_t round) {
 }
 
 void Membership::write_record() {
-  writer_->write_record(record_, [this, round = record_.max_round] { durable_round_ = round; });
+  MembershipRecord record = record_;
+  // A restart before the end of the catch-up must see the lower count as a change again.
+  if (phase_ < Phase::kStoringMembership && record.origin_count < previous_origin_count_) {
+    record.origin_count = static_cast<uint16_t>(previous_origin_count_);
+    record.configured_count = previous_configured_count_;
+  }
+  writer_->write_record(record, [this, round = record_.max_round] { durable_round_ = round; });
 }
 
 VoterStatus Membership::get_status() const {

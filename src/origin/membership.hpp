@@ -79,6 +79,7 @@ class Membership {
   bool has_surplus_origin_ = false;    ///< One of those is reachable, and counts as a further origin.
   size_t unresolved_peer_count_ = 0;
   size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
+  uint16_t previous_configured_count_ = 0;
   uint64_t initial_round_ = 0;
   uint64_t durable_round_ = 0;
   uint64_t replicated_version_ = 0;  ///< See VoterStatus.
