@@ -25,6 +25,7 @@ A model that wrote none of the changes reviewed every removed or changed line of
 | `RandomUpdateTest` | Every version without a base was fetched by a channel | Weaker, and restored: only a pair without a common majority of entries may use one, after an assertion that its fetch by name deleted nothing |
 | `test_package.py` | It waits for the scheduled switch instead of using `fetch --wait` | As strict for the example, and it adds a version that must not appear early |
 | `ScheduledSwitchTest.HolderThatLosesPower...`, `MembershipTest`, six fault cases | The exact slot in a new epoch; extracted helpers | As strict |
+| `PeerResolverTest.ChangesTheAddressOnly...`, `TcpLossBurstTest` | One more report, for the failed first lookup; an explicit start | As strict: the sequence is exact, and no later failure causes a report |
 
 The first four rows had one cause. The fix for undetected snapshots first made every restarted origin wait for more neighbors, and the tests were changed to match.
 The witness then removed that wait for a restart without a reboot, but the simulated origins had no witness. `OriginCluster::enable_witnesses()` gives them one.
