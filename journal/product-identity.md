@@ -46,7 +46,7 @@ An independent model tester found eight faults within 20 minutes, six of them re
 
 Fetches by name between branches of one product also left old files, which the promise check reports. In 2,700 pairs from that check's generator, with 40% of the
 versions on a new branch, 13% were installed side by side. A changed program now suffices with any path that `--base` has recorded, unless the version has dropped
-more bytes than it shares, as an expansion of a game has. That leaves 0.4% of 6,750 pairs (simulated with a model of the rules).
+more bytes than it shares, as an expansion of a game has. That left 0.4% of 6,750 pairs (simulated with a model of the rules, before the third review below).
 
 A second review found seven more.
 
@@ -58,6 +58,21 @@ A second review found seven more.
 | `visit_to_beta_detaches_stable_channel` | The fix for placeholders also removed the confirmation of a real game's channel | It applies only to at most three files without a common program |
 | `dropped_tool_detaches_build_with_base` | A dropped program needed a changed one | Most paths with mostly unchanged bytes suffice too |
 | `windows_rollback_with_base_keeps_added_files` | A rollback to a version that was never installed needed unchanged bytes | Most paths and a changed program suffice too |
+
+A third review found ten more. Each round of wider rules had produced a new deletion, so these fixes only narrow them, and four stale-file cases stay open.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `hotfix_with_shorter_number_deletes_game` | The wider rule for rollbacks ignored the bytes | It needs half of them |
+| `expansions_with_common_placeholder_delete_each_other` | The rule for branches needed no share of the bytes if both had dropped a path | It needs a third |
+| `cumulative_patch_replaces_game`, `bundled_expansion_takes_game_update` | The number of common paths outranked `--base` | `--base` ranks first |
+| `editor_with_base_deletes_game_program` | Mostly unchanged bytes allowed a dropped program without a common one | They need a common program |
+| `equal_paths_merge_language_packs_for_good` | Four equal paths passed on a confirmation | That needs a common program |
+| `game_as_base_detaches_expansion_update`, `extracted_campaign_detaches_game_update` | Another product has more of the dropped paths, which the version has only inherited | Open. Ignoring the inherited ones would let two expansions of one game delete each other |
+| `first_program_detaches_version_with_base` | A version without a program equals a pack that overwrites the game's files | Open |
+| `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | Open |
+
+The bound of the first decision holds for the inferences from overlapping files alone. It does not cover the rules that also use numbers or `--base`.
 
 ## What remains
 

@@ -92,7 +92,8 @@ class FileOverlap {
     return {installed_.common_count + installed_.retired_count, installed_.common_bytes};
   }
   [[nodiscard]] bool can_be_placeholders() const {
-    return !has_common_program() && get_larger_count() <= kMaxPlaceholderFileCount;
+    return !has_common_program() ||
+           (!has_changed_program() && get_larger_count() <= kMaxPlaceholderFileCount);
   }
   [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
   [[nodiscard]] bool covers_product() const { return installed_.is_contained(); }
@@ -111,6 +112,7 @@ class FileOverlap {
     return installed_.has_changed_program || version_.has_changed_program;
   }
   [[nodiscard]] bool has_common_majority() const { return 2 * installed_.common_count > get_larger_count(); }
+  [[nodiscard]] bool has_half_of_bytes() const { return has_common_fraction(2); }
   [[nodiscard]] bool has_substantial_bytes() const { return has_common_fraction(kIncidentalBytesDivisor); }
 
   /// Only `--base` records the files that a version drops. This holds if it explains most of the paths that
@@ -127,7 +129,7 @@ class FileOverlap {
       return tree.is_mostly_retired() && tree.has_own_program;
     };
     return has_changed_program() || (!loses_program(installed_) && !loses_program(version_)) ||
-           (has_common_majority() && is_version_mostly_installed());
+           (has_common_program() && has_common_majority() && is_version_mostly_installed());
   }
 
   /// Returns whether either can be an expansion that has an earlier version of the other as `--base`.
@@ -150,7 +152,7 @@ class FileOverlap {
           return record.retired_files.contains(entry.get_path());
         });
     const bool have_both_retired = !record.retired_files.empty() && !retired_files.get_entries().empty();
-    return has_retired_path && (have_both_retired || has_common_fraction(2));
+    return has_retired_path && has_common_fraction(have_both_retired ? 3 : 2);
   }
 
   /// Returns whether the later of two versions only adds paths. `--base` then records nothing.
@@ -284,7 +286,7 @@ bool is_nested_version(const ProductRecord& record, const ProductRequest& reques
     const bool is_later = has_lower_number(other_name, request.version_name);
     return overlap.only_adds_paths(is_later) &&
            (is_later || record.keys.contains(request.version_name) || overlap.is_version_mostly_installed() ||
-            (overlap.has_changed_program() && overlap.has_common_majority()));
+            (overlap.has_changed_program() && overlap.has_common_majority() && overlap.has_half_of_bytes()));
   });
 }
 
@@ -409,17 +411,18 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
         records, [&](const ProductRecord& record) { return record.keys.contains(*request.adopted_key); });
   }
   if (match != records.end()) return match - records.begin();
-  // A patch or a pack can match as well as its game, but has fewer of the version's paths.
+  // A patch or a pack can match as well as its game. `--base` decides, and then the number of paths.
   std::optional<size_t> best_index;
-  std::pair<size_t, uint64_t> best_size;
+  std::pair<bool, std::pair<size_t, uint64_t>> best_rank;
   for (const ProductRecord& record : records) {
-    if (!is_derived_version(records, record, request, index) &&
-        !is_overwritten_product(record, request.version_name, index) &&
+    const bool is_derived = is_derived_version(records, record, request, index);
+    if (!is_derived && !is_overwritten_product(record, request.version_name, index) &&
         !is_nested_version(record, request, index))
       continue;
-    if (const auto size = FileOverlap(record, index).get_common_size(); !best_index || size > best_size) {
+    if (const std::pair rank(is_derived, FileOverlap(record, index).get_common_size());
+        !best_index || rank > best_rank) {
       best_index = &record - records.data();
-      best_size = size;
+      best_rank = rank;
     }
   }
   return best_index;

@@ -46,8 +46,8 @@ bool has_confirmed_name(const ProductRecord& record, std::string_view name);
 /// Returns whether the requested name or channel identifies the files of `record`.
 bool is_requested_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
 
-/// For a version that replaces `record`. Returns false if only the equal paths of placeholders connect them,
-/// which the later versions of two products do not have.
+/// For a version that replaces `record`. Returns false if only the equal paths of placeholders or packs
+/// connect them, which the later versions of two products do not have.
 bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
                             const TreeIndex& index);
 
