@@ -164,13 +164,13 @@ void EndpointSelector::close_congested_endpoints(TimePoint now) {
   if (active.empty()) return;
   const auto main = std::ranges::max_element(
       active, {}, [](const Endpoint* endpoint) { return endpoint->face.round_slice_count; });
-  const bool is_main_draining = (*main)->is_draining();
+  const Endpoint& main_endpoint = **main;
   active.erase(main);
   const double min_pps = std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps);
   for (const Endpoint* endpoint : active) {
     const FaceMeasurement& face = endpoint->face;
     // The requests of a slow path stay with the draining router for seconds, so its replacement idles.
-    const bool is_replacement = is_main_draining && !endpoint->is_draining() && can_deliver(*endpoint);
+    const bool is_replacement = can_replace(*endpoint, main_endpoint);
     if ((round.get_goodput_pps(*endpoint) < min_pps && !is_replacement) ||
         is_loss_heavy(face.round_lost_count, face.round_slice_count))
       close_endpoint(now, *endpoint,
@@ -392,8 +392,7 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
       leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.is_in_group;
   if (has_timed_out && is_fallback && (leaving.is_draining() || !is_udp_policed))
     required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
-  const bool has_replacement =
-      leaving.is_draining() && !open.front()->is_draining() && can_deliver(*open.front());
+  const bool has_replacement = can_replace(*open.front(), leaving);
   if (other_pps > std::max(required_pps, 0.0) || (has_timed_out && has_replacement)) {
     close_endpoint(now, leaving);
     schedule_cycle(is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
@@ -421,7 +420,8 @@ void EndpointSelector::schedule_cycle(Duration interval) {
   cycle_delay_ = add_jitter(cycle_interval_, random_);
 }
 
-bool EndpointSelector::can_deliver(const Endpoint& endpoint) const {
+bool EndpointSelector::can_replace(const Endpoint& endpoint, const Endpoint& draining) const {
+  if (!draining.is_draining() || endpoint.is_draining()) return false;
   const NextHopStatus& status = endpoint.face.status;
   return endpoint.has_delivered() && table_->get_face(endpoint).state == FaceState::kUp &&
          !status.is_quarantined && !status.last_nack_reason && !endpoint.face.is_losing_all_data;

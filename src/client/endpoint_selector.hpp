@@ -79,8 +79,8 @@ class EndpointSelector {
   /// Returns whether a probe of `tcp` competes with the UDP faces, which a limit on UDP alone would prevent.
   [[nodiscard]] bool shares_bottleneck(const Endpoint& tcp) const;
 
-  /// Returns whether the face has delivered, and nothing suggests that it would not deliver again.
-  [[nodiscard]] bool can_deliver(const Endpoint& endpoint) const;
+  /// Returns whether only `draining` drains, and `endpoint` has delivered and shows no fault.
+  [[nodiscard]] bool can_replace(const Endpoint& endpoint, const Endpoint& draining) const;
 
   /// Returns whether no other endpoint has delivered for a round. The slices of such a probe prevent a
   /// failover, so it must not be limited.
