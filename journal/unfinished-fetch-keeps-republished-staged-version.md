@@ -18,7 +18,8 @@ have no such step. Every fetch now compares a record with the staged version bef
 take the lock while the fetch's own disk thread asks for it. The step of a directory remains for a record that arrives while the fetch has that lock.
 
 A third review found `stale_record_unstages_current_version`: the first record can come from a cut-off router, and be the withdrawn predecessor of
-the staged build. The staging now records its manifest's timestamp, and only a later one unstages it that early.
+the staged build. The staging now records its sequence number, and only a higher one unstages it that early. A first attempt compared the
+timestamps of the manifests, which `slow_publisher_clock_keeps_withdrawn_staged_build` defeated.
 
 **Cost.** A router that has only an older record of the name can cost a console its staging, but not the staged files.
 

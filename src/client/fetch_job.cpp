@@ -246,7 +246,7 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
   data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
   last_progress_time_ = now;
-  if (prepare_output_) prepare_output_(*manifest_);
+  if (prepare_output_) prepare_output_(*manifest_, resolver_->get_resolution().sequence_number);
   output_->begin_content(now, manifest_, *this);
 }
 

@@ -86,7 +86,7 @@ class FetchJob final : private FetchOutputListener {
   Duration timeout_;
   std::optional<Duration> deadline_;
   FetchOutput* output_;
-  std::function<void(const Manifest&)> prepare_output_;
+  std::function<void(const Manifest&, uint64_t sequence_number)> prepare_output_;
   Resolver* resolver_;
   NameLookup* lookup_;
   Consumer* consumer_;

@@ -28,7 +28,7 @@ struct FetchOptions {
   Duration keep_alive_time{};
 
   /// Runs before each FetchOutput::begin_content(), unless it is empty.
-  std::function<void(const Manifest&)> prepare_output;
+  std::function<void(const Manifest&, uint64_t sequence_number)> prepare_output;
 };
 
 }  // namespace rankcast

@@ -97,9 +97,9 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   fetch_options.resolve = make_resolve_options(file_system_, options);
   output_ = unwrap_result(make_output(options));
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
-  fetch_options.prepare_output = [this](const Manifest& manifest) {
+  fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
     if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, std::nullopt) &&
-        manifest.timestamp > read_staged_timestamp(file_system_, changed_output_path_))
+        sequence_number > read_staged_sequence_number(file_system_, changed_output_path_))
       std::ignore =
           remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
   };
@@ -117,14 +117,17 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
   switch (options.mode) {
     case Mode::kInstall:
     case Mode::kStage:
-      return open_output(
-          file_system_, executor_, path,
-          {.fetch_id = static_cast<uint64_t>(generate_node_id()),
-           .requested_name = requested_name,
-           .displaced_paths = &displaced_paths_,
-           .defers_commit = options.mode == Mode::kStage,
-           .channel_directories = list_channel_directories(file_system_, options),
-           .get_version_name = [this] { return connection_->get_node().get_manifest()->name; }});
+      return open_output(file_system_, executor_, path,
+                         {.fetch_id = static_cast<uint64_t>(generate_node_id()),
+                          .requested_name = requested_name,
+                          .displaced_paths = &displaced_paths_,
+                          .defers_commit = options.mode == Mode::kStage,
+                          .channel_directories = list_channel_directories(file_system_, options),
+                          .get_confirmed_record = [this] {
+                            const FetchNode& node = connection_->get_node();
+                            return std::pair(node.get_manifest()->name,
+                                             node.get_resolution().sequence_number);
+                          }});
     case Mode::kEstimate:
       return make_estimating_output(file_system_, executor_, path, requested_name);
     case Mode::kVerify:
@@ -234,7 +237,7 @@ Progress FetchSession::get_progress() const {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);
   }
-  const auto [manifest, channel_version, is_waiting, wait_end_time] = node.get_resolution();
+  const auto [manifest, channel_version, is_waiting, wait_end_time, sequence_number] = node.get_resolution();
   progress.release = {.channel_version = channel_version,
                       .is_waiting = is_waiting,
                       .wait_time = std::max(wait_end_time, start_time_) - start_time_};

@@ -34,7 +34,8 @@ struct Resolution {
   std::shared_ptr<const Manifest> manifest;  ///< The newest, which need not have been delivered.
   uint64_t channel_version = 0;              ///< The sequence number of the channel's record, or 0.
   bool is_waiting = false;
-  TimePoint wait_end_time;  ///< The last time at which the operation has waited.
+  TimePoint wait_end_time;       ///< The last time at which the operation has waited.
+  uint64_t sequence_number = 0;  ///< Of the newest record of the manifest's name.
 };
 
 }  // namespace rankcast

@@ -175,7 +175,8 @@ bool Resolver::is_waiting() const {
 Resolution Resolver::get_resolution() const {
   const RecordPointer channel_record = records_.find_channel_record();
   return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting(),
-          wait_end_time_};
+          wait_end_time_,
+          newest_manifest_ ? records_.get_records(newest_manifest_->name).get_sequence_number() : 0};
 }
 
 std::optional<ContentReference> Resolver::find_withdrawn_reference() const {

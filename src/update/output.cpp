@@ -28,9 +28,8 @@ SourceRecorder make_source_recorder(FileSystem& file_system, const std::filesyst
                                     StagedSource source, const Manifest& version,
                                     const OutputOptions& options) {
   source.version = get_reference(version);
-  source.timestamp = version.timestamp;
-  return [&file_system, output_path, source, get_version_name = options.get_version_name]() mutable {
-    if (get_version_name) source.version.name = get_version_name();
+  return [&file_system, output_path, source, get_record = options.get_confirmed_record]() mutable {
+    if (get_record) std::tie(source.version.name, source.sequence_number) = get_record();
     return record_staged_source(file_system, output_path, source);
   };
 }

@@ -17,9 +17,9 @@ struct OutputOptions {
 
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
 
-  /// Returns the name that the fetch has confirmed, because a channel can move to another name of the same
-  /// content. The commit calls it in the background.
-  std::function<std::string()> get_version_name;
+  /// Returns the name and the sequence number that the fetch has confirmed. Both can change while the content
+  /// stays. The commit calls it in the background.
+  std::function<std::pair<std::string, uint64_t>()> get_confirmed_record;
 };
 
 /// Like open_file_output(), for contents of every format. It first recovers an interrupted commit. Otherwise,

@@ -11,7 +11,7 @@ namespace {
 constexpr std::string_view kStagedSourceName = "staged-source";
 
 /// It starts the last field, which earlier releases take for a channel record that matches none.
-constexpr std::string_view kTimestampPrefix = "timestamp ";
+constexpr std::string_view kSequenceNumberPrefix = "sequence ";
 
 /// The fields of the record are strings. The channel records that do not replace the version follow these.
 enum SourceField : uint8_t { kVersionField, kRequestedNameField, kChannelDirectoryField, kSourceFieldCount };
@@ -67,7 +67,7 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
     if (record.sequence_number < sequence_number || std::ranges::count(source.initial_records, record) > 0)
       fields.push_back(format_record_field(record, true));
   }
-  fields.push_back(fmt::format("{}{}", kTimestampPrefix, source.timestamp));
+  fields.push_back(fmt::format("{}{}", kSequenceNumberPrefix, source.sequence_number));
   return write_state_file(file_system,
                           StateDirectory::find_path(file_system, output_path) / kStagedSourceName,
                           [&](const BlockHandler& handle_block) {
@@ -90,14 +90,14 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
   return version ? std::optional(*version) : std::nullopt;
 }
 
-uint64_t read_staged_timestamp(FileSystem& file_system, const std::filesystem::path& output_path) {
+uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path) {
   const auto fields = read_source_fields(file_system, StateDirectory::find_path(file_system, output_path));
-  uint64_t timestamp = 0;
-  if (fields.size() > kSourceFieldCount && fields.back().starts_with(kTimestampPrefix)) {
-    const std::string_view digits = std::string_view(fields.back()).substr(kTimestampPrefix.size());
-    std::from_chars(digits.begin(), digits.end(), timestamp);
+  uint64_t sequence_number = 0;
+  if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
+    const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
+    std::from_chars(digits.begin(), digits.end(), sequence_number);
   }
-  return timestamp;
+  return sequence_number;
 }
 
 Result<> check_staged_source(const StateDirectory& state) {

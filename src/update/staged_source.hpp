@@ -12,8 +12,8 @@ namespace rankcast {
 
 struct StagedSource {
   ContentReference version;
-  uint64_t timestamp = 0;      ///< Of its manifest.
-  std::string requested_name;  ///< It differs from the name of the version if it is a channel.
+  uint64_t sequence_number = 0;  ///< Of the name of the version.
+  std::string requested_name;    ///< It differs from the name of the version if it is a channel.
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
 
   /// The channel records that were saved before the fetch. It has found the version despite them.
@@ -34,7 +34,7 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
                                                     const std::filesystem::path& output_path);
 
 /// Returns 0 if no version is staged, or if an earlier release has staged it.
-uint64_t read_staged_timestamp(FileSystem& file_system, const std::filesystem::path& output_path);
+uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path);
 
 /// Fails with ErrorCode::kNotFound if the console has since saved a record that moves the channel elsewhere.
 Result<> check_staged_source(const StateDirectory& state);
