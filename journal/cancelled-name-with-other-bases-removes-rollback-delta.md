@@ -5,7 +5,7 @@ A model developer found the case `cancelled_name_with_other_bases_removes_rollba
 The second publish gave the shared delta its own timestamp. `unpublish` recognizes the first name only by an equal `bases` record, so it removed the delta, and a rollback took 3.07 MB instead of 6 kB.
 
 We first left it open, because skipping such deltas needs a listing of all names in each publish. But the vote returns the manifest that it has replaced. Only if that has another timestamp, a publish under embargo
-lists the names, and restores the timestamp unless it belongs to another version under embargo.
+lists the names, and restores the timestamp if a public version has it.
 
 The cost is that listing and a second vote. If the first name is unpublished before the release of the second, the second has no known base, and its own `unpublish` neither repairs its chain nor warns.
 Publishing it again with `--base` after its release restores that relation.

@@ -100,8 +100,9 @@ bool is_owner_published(const PublisherContext& context, const ContentReference&
 void restore_released_timestamp(const PublisherContext& context, const UploadOutcome& upload) {
   if (!upload.replaced_manifest || upload.replaced_manifest->timestamp == upload.manifest.timestamp) return;
   const uint64_t timestamp = upload.replaced_manifest->timestamp;
-  if (std::ranges::none_of(list_manifests(context, "/"), [&](const Manifest& manifest) {
-        return manifest.is_embargoed() && manifest.timestamp == timestamp;
+  if (std::ranges::any_of(list_manifests(context, "/"), [&](const Manifest& manifest) {
+        return manifest.timestamp == timestamp && !manifest.is_embargoed() &&
+               !parse_alias_owner(manifest.name);
       }))
     set_internal_timestamps(context, {upload.manifest}, timestamp);
 }
