@@ -37,6 +37,9 @@ counted towards the steady rate, which limits the probes. They no longer do.
 In this setting, a client sends 17 kB instead of 8 kB, and 3.6% of its slices are not innovative. Without loss, only a first connection with a round trip above 45 ms changes: it sends up to 43 more Hellos.
 A burst has no maximum length, so about 1 in 1,000 such fetches still exceeds the factor.
 
+The case is still listed as a known failure, because we have not run it on idle cores. On a machine with a load of about 100 on 32 cores, it had 1, 4 and 1 slow fetches. With further cases on the
+same cores, it had 5 to 25.
+
 ## Test
 
 The case, `SmallFetchTest`, `LossBurstTest.HandshakeOutlastsSeventyLostHellos` and `RepeatPolicy.OnlyANewClientRepeatsItsFirstCreditAfterALoss`.
