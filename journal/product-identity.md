@@ -59,7 +59,7 @@ A second review found seven more.
 | `dropped_tool_detaches_build_with_base` | A dropped program needed a changed one | Most paths with mostly unchanged bytes suffice too |
 | `windows_rollback_with_base_keeps_added_files` | A rollback to a version that was never installed needed unchanged bytes | Most paths and a changed program suffice too |
 
-A third review found ten more. Each round of wider rules had produced a new deletion, so these fixes only narrow them, and four stale-file cases stay open.
+A third review found ten more. Each round of wider rules had produced a new deletion, so all but one of these fixes narrow them, and two stale-file cases stay open.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -68,7 +68,7 @@ A third review found ten more. Each round of wider rules had produced a new dele
 | `cumulative_patch_replaces_game`, `bundled_expansion_takes_game_update` | The number of common paths outranked `--base` | `--base` ranks first |
 | `editor_with_base_deletes_game_program` | Mostly unchanged bytes allowed a dropped program without a common one | They need a common program |
 | `equal_paths_merge_language_packs_for_good` | Four equal paths passed on a confirmation | That needs a common program |
-| `game_as_base_detaches_expansion_update`, `extracted_campaign_detaches_game_update` | Another product has more of the dropped paths, which the version has only inherited | Open. Ignoring the inherited ones would let two expansions of one game delete each other |
+| `game_as_base_detaches_expansion_update`, `extracted_campaign_detaches_game_update` | Another product has more of the dropped paths, which the version has only inherited | That does not count if the record has a dropped file, with its bytes, which the other product lacks. Ignoring all inherited paths would let two expansions of one game delete each other |
 | `first_program_detaches_version_with_base` | A version without a program equals a pack that overwrites the game's files | Open |
 | `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | Open |
 

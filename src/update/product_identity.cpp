@@ -251,8 +251,20 @@ bool has_other_base(std::span<const ProductRecord> records, const ProductRecord&
   const bool is_retired_by_version = FileOverlap(record, index).is_product_mostly_retired();
   const auto count =
       count_retired_paths(is_retired_by_version ? record.files : index.files, is_retired_by_version);
+  // A dropped path that only `record` has cannot come from the other product.
+  const auto has_own_retired_path = [&](const ProductRecord& other) {
+    return is_retired_by_version &&
+           std::ranges::any_of(record.files.get_entries(), [&](const TreeEntry& entry) {
+             const std::optional<size_t> retired_index = index.retired_files.find_entry(entry.get_path());
+             return entry.type != EntryType::kDirectory && retired_index &&
+                    !other.files.find_entry(entry.get_path()) &&
+                    get_listed_content(record.files, entry) ==
+                        get_listed_content(index.retired_files,
+                                           index.retired_files.get_entries()[*retired_index]);
+           });
+  };
   return std::ranges::any_of(records, [&](const ProductRecord& other) {
-    return count_retired_paths(other.files, is_retired_by_version) > count;
+    return count_retired_paths(other.files, is_retired_by_version) > count && !has_own_retired_path(other);
   });
 }
 
