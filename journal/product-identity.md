@@ -72,6 +72,9 @@ A third review found ten more. Each round of wider rules had produced a new dele
 | `first_program_detaches_version_with_base` | A version without a program equals a pack that overwrites the game's files | Open |
 | `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | Open |
 
+A fourth review found three more deletions, and three more updates that keep old files. The pattern of the name now ranks before `--base`.
+Four reviews in a row have found deletions, so more are likely.
+
 The bound of the first decision holds for the inferences from overlapping files alone. It does not cover the rules that also use numbers or `--base`.
 
 ## What remains

@@ -92,8 +92,8 @@ class FileOverlap {
     return {installed_.common_count + installed_.retired_count, installed_.common_bytes};
   }
   [[nodiscard]] bool can_be_placeholders() const {
-    return !has_common_program() ||
-           (!has_changed_program() && get_larger_count() <= kMaxPlaceholderFileCount);
+    if (get_larger_count() <= kMaxPlaceholderFileCount) return !has_changed_program();
+    return !has_common_program() && !has_base_;
   }
   [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
   [[nodiscard]] bool covers_product() const { return installed_.is_contained(); }
@@ -277,8 +277,9 @@ bool is_derived_version(std::span<const ProductRecord> records, const ProductRec
     return false;
   return has_numbered_name(record, request, [&](const std::string& other_name, bool has_common_pattern) {
     // An earlier version cannot have dropped the paths of a later one, so the files are an expansion's.
-    if (!has_confirmed_name(record, other_name) && has_lower_number(other_name, request.version_name) &&
-        overlap.has_lineage() && !overlap.is_product_mostly_retired())
+    if ((!has_common_pattern || !has_confirmed_name(record, other_name)) &&
+        has_lower_number(other_name, request.version_name) && overlap.has_lineage() &&
+        !overlap.is_product_mostly_retired())
       return false;
     if (has_common_pattern) {
       return overlap.has_lineage() || overlap.has_partial_lineage() ||
@@ -423,15 +424,17 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
         records, [&](const ProductRecord& record) { return record.keys.contains(*request.adopted_key); });
   }
   if (match != records.end()) return match - records.begin();
-  // A patch or a pack can match as well as its game. `--base` decides, and then the number of paths.
+  // A patch or a pack can match as well as its game. The pattern of the name decides, then `--base`, and
+  // then the number of paths.
   std::optional<size_t> best_index;
-  std::pair<bool, std::pair<size_t, uint64_t>> best_rank;
+  std::tuple<bool, bool, std::pair<size_t, uint64_t>> best_rank;
   for (const ProductRecord& record : records) {
     const bool is_derived = is_derived_version(records, record, request, index);
     if (!is_derived && !is_overwritten_product(record, request.version_name, index) &&
         !is_nested_version(record, request, index))
       continue;
-    if (const std::pair rank(is_derived, FileOverlap(record, index).get_common_size());
+    if (const std::tuple rank(has_key_with_pattern(record, request.version_name), is_derived,
+                              FileOverlap(record, index).get_common_size());
         !best_index || rank > best_rank) {
       best_index = &record - records.data();
       best_rank = rank;
