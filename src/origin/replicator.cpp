@@ -11,7 +11,7 @@ constexpr size_t kMaxRunningJobs = 8;
 constexpr size_t kReservedRepairJobs = 4;
 
 /// The content of a removed key may have no source, and must leave slots for the others.
-constexpr size_t kMaxUntrustedJobs = 2;
+constexpr size_t kMaxUntrustedJobs = 4;
 
 /// A job whose sources send nothing for this long gives its slot to another.
 constexpr Duration kStallTimeout = 30s;
@@ -80,8 +80,12 @@ bool Replicator::is_disputed(const Job& job) const {
 bool Replicator::can_start_job(TimePoint now, const Job& job) const {
   const ContentId& content_id = job.manifest->content_id;
   if (!job.is_repair && !is_trusted(job)) {
-    // It may have no source, so it must not hold up a transfer for the trusted names of its content.
+    // It may have no source, so it must not hold up a transfer for the trusted names of its content, nor
+    // after a refusal the first attempt of another such job.
     const auto is_waiting = [&](const auto& item) {
+      if (job.is_refused && !item.second.is_repair && item.second.retry_delay == Duration{} &&
+          !is_trusted(item.second))
+        return true;
       return item.first.content_id == content_id && (item.second.is_repair || is_trusted(item.second));
     };
     const auto is_untrusted = [this](const auto& item) {
