@@ -73,7 +73,7 @@ A third review found ten more. Each round of wider rules had produced a new dele
 | `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | Open |
 
 A fourth review found three more deletions, and three more updates that keep old files. The pattern of the name now ranks before `--base`.
-Four reviews in a row have found deletions, so more are likely.
+A fifth found five deletions, all of which 968c958 has too; two are open. Five reviews in a row have found deletions, so more are likely.
 
 The bound of the first decision holds for the inferences from overlapping files alone. It does not cover the rules that also use numbers or `--base`.
 

@@ -45,11 +45,13 @@ if(WIN32)
   add_custom_command(TARGET rankcast_static POST_BUILD COMMAND ${CMAKE_COMMAND} -E copy merged.a $<TARGET_FILE:rankcast_static>)
 else()
   # One relocatable object, in which every symbol but the API is local. objcopy skips common and unique
-  # symbols, so -d allocates the former, and a first pass makes the latter weak.
+  # symbols, so -d allocates the former, and a first pass makes the latter weak. An undefined symbol must stay
+  # strong, or the linker does not take it from a static C++ run time.
   add_custom_command(
     OUTPUT rankcast.o
     COMMAND ${CMAKE_LINKER} --relocatable -d --force-group-allocation -o rankcast.o ${objects} --start-group ${archives} --end-group
-    COMMAND ${CMAKE_OBJCOPY} --wildcard --weaken-symbol=_Z* rankcast.o
+    COMMAND ${CMAKE_NM} --defined-only --extern-only --format=just-symbols rankcast.o | grep ^_Z > weak_symbols.txt
+    COMMAND ${CMAKE_OBJCOPY} --weaken-symbols=weak_symbols.txt rankcast.o
     COMMAND ${CMAKE_OBJCOPY} --localize-hidden --wildcard --keep-global-symbols=${CMAKE_CURRENT_SOURCE_DIR}/static_exports.txt rankcast.o
     DEPENDS rankcast_library rankcast_fmt ${targets} ${objects} ${archives} static_exports.txt
     COMMAND_EXPAND_LISTS VERBATIM)

@@ -132,6 +132,11 @@ class FileOverlap {
            (has_common_program() && has_common_majority() && is_version_mostly_installed());
   }
 
+  /// Returns whether the version would delete a program of the product, and shares little more than a tool.
+  [[nodiscard]] bool discards_product() const {
+    return installed_.has_own_program && !has_common_majority() && !has_common_fraction(3);
+  }
+
   /// Returns whether either can be an expansion that has an earlier version of the other as `--base`.
   [[nodiscard]] bool resembles_game_and_expansion() const {
     return version_.is_mostly_retired() || !keeps_or_updates_programs();
@@ -285,7 +290,7 @@ bool is_derived_version(std::span<const ProductRecord> records, const ProductRec
       return overlap.has_lineage() || overlap.has_partial_lineage() ||
              overlap.has_common_history(record, index.retired_files);
     }
-    return overlap.has_lineage() && overlap.keeps_or_updates_programs() &&
+    return overlap.has_lineage() && overlap.keeps_or_updates_programs() && !overlap.discards_product() &&
            (overlap.has_common_executable() || overlap.has_common_majority());
   });
 }
@@ -424,8 +429,8 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
         records, [&](const ProductRecord& record) { return record.keys.contains(*request.adopted_key); });
   }
   if (match != records.end()) return match - records.begin();
-  // A patch or a pack can match as well as its game. The pattern of the name decides, then `--base`, and
-  // then the number of paths.
+  // A patch or a pack can match as well as its game. The pattern of the name or equal paths decide, then
+  // `--base`, and then the number of paths.
   std::optional<size_t> best_index;
   std::tuple<bool, bool, std::pair<size_t, uint64_t>> best_rank;
   for (const ProductRecord& record : records) {
@@ -433,8 +438,9 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
     if (!is_derived && !is_overwritten_product(record, request.version_name, index) &&
         !is_nested_version(record, request, index))
       continue;
-    if (const std::tuple rank(has_key_with_pattern(record, request.version_name), is_derived,
-                              FileOverlap(record, index).get_common_size());
+    const FileOverlap overlap(record, index);
+    if (const std::tuple rank(has_key_with_pattern(record, request.version_name) || overlap.has_equal_paths(),
+                              is_derived, overlap.get_common_size());
         !best_index || rank > best_rank) {
       best_index = &record - records.data();
       best_rank = rank;

@@ -58,7 +58,8 @@ Result<std::vector<ProductRecord>> read_record_files(FileSystem& file_system,
   RANKCAST_RETURN_IF_ERROR(records);
   const auto path_list = file_system.get_link_status(directory / kFormat1PathListName);
   RANKCAST_RETURN_IF_ERROR(path_list);
-  if (!*path_list) return records->empty() ? rebuild_records(file_system, directory) : records;
+  if (!*path_list && records->empty()) return rebuild_records(file_system, directory);
+  if (!*path_list) return records;
   const Result<Bytes> index_bytes = read_whole_file(file_system, directory / kLatestIndexName);
   if (!index_bytes && index_bytes.error().file_cause == FileErrorCause::kDamagedData) return records;
   RANKCAST_RETURN_IF_ERROR(index_bytes);

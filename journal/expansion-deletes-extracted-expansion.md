@@ -1,0 +1,15 @@
+# Open: an expansion deletes one that was extracted from their game
+
+Case `expansion_deletes_extracted_expansion`, found by an independent model tester (review of the fixes).
+
+**Symptom.** `dlc/2`, with the game as `--base`, deletes `dlc/1`, which has maps that the game once dropped. 968c958 does so too.
+
+**Cause.** An index does not say whether it has dropped a path itself or inherited it. The fix for `game_as_base_detaches_expansion_update` accepts
+both.
+
+**Fix.** Open. Undoing that fix breaks ordinary updates of expansions. The name of the base would decide, but no index has it. See
+[product-identity.md](product-identity.md).
+
+**Cost.** None.
+
+**Tests.** The case, which is expected to fail.
