@@ -1,10 +1,9 @@
 #include "store/witness.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <charconv>
 
+#include "base/log.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
@@ -72,8 +71,9 @@ void Witness::write_link(const MarkerPosition& position) {
     if (file_system_->remove_file(get_link_path(index))) targets_.at(index).clear();
   }
   if (!std::exchange(has_failed_, true)) {
-    spdlog::warn("cannot write the witness of the store, so a restart catches up like a reboot: {}",
-                 result.error().message);
+    log_message(LogLevel::kWarning,
+                "cannot write the witness of the store, so a restart catches up like a reboot: {}",
+                result.error().message);
   }
 }
 
