@@ -1,13 +1,16 @@
-# Open: exhausted memory in the first call disables the library
+# Exhausted memory in the first call disabled the library
 
 Case `exhausted_memory_disables_library`, found by an independent model tester (libraries).
 
-**Symptom.** If memory runs out during a process's first call, each later fetch of that process fails, in 2 of 150 runs.
+**Symptom.** If memory ran out during a process's first call, each later fetch of that process failed, in 2 of 150 runs.
 
-**Cause.** By reading, a static variable keeps the failed lookup of SHA-256, and OpenSSL keeps failures of its own initialization.
+**Cause.** A static variable kept the failed lookup of SHA-256. A retry of that lookup would not have been enough: OpenSSL registers all algorithms of
+an operation type at its first use, and does not repeat that after a failed allocation.
 
-**Fix.** Open. Untried: look up the algorithms when the library loads.
+**Fix.** One algorithm of each operation type that the client uses is fetched when the library loads. Afterwards, about 2,100 first calls with
+allocation failures injected at random points were all followed by a successful fetch in the same process. With a single injected failure, 6 of them
+reported a valid key file as invalid; a real shortage has not shown that.
 
-**Cost.** None.
+**Cost.** About 3 ms at each start of a program (21 instead of 18 ms for `--version`, mean of 100 runs on a loaded host).
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

@@ -4,6 +4,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+static void print_warning(void* user_data, const char* message) {
+  (void)user_data;
+  fprintf(stderr, "warning: %s\n", message);
+}
+
 int main(int argc, char** argv) {
   if (argc < 9) {
     fputs("usage: ship_build_c UNIX_TIME SOURCE NAME CHANNEL PRIVATE_KEY IDENTITY ORIGIN ORIGIN...\n",
@@ -23,6 +28,7 @@ int main(int argc, char** argv) {
   options.private_key_path = argv[5];
   options.identity_path = argv[6];
   options.origins = (const char* const*)&argv[7];
+  options.on_warning = print_warning;
 
   rankcast_publisher* publisher = NULL;
   rankcast_status status = rankcast_create_publisher(&options, &publisher);

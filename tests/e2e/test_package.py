@@ -98,6 +98,8 @@ def test_installed_publish_library_ships_two_versions(network, prefix):
     network.fetch_content(channel, [router])
     run_command(schedule_version, str(int(time.time()) + 3600), channel.path, "/game/3", *arguments)
     assert network.fetch_content(channel, [network.start_router()])["name"] == "/game/2"
+    result = run_command(schedule_version, str(int(time.time()) + 7200), channel.path, "/game/4", *arguments)
+    assert "warning: " in result.stderr and "/game/3" in result.stderr
 
 
 @pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
