@@ -69,7 +69,8 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
 }
 
 bool RestoreDetector::load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint) {
-  witness_ = std::make_shared<Witness>(*file_system_, witness_path.string(), new_fingerprint);
+  witness_ = std::make_shared<Witness>(*file_system_, witness_path.string(), new_fingerprint,
+                                       get_mount_identity(*file_system_, directory_));
   const auto file_names = file_system_->list_directory(directory_);
   if (is_intact_ && file_names && witness_->has_later_marker(get_position(*file_names))) {
     // The link stays until the new fingerprint is stored, so that a restart detects the same.
@@ -97,7 +98,7 @@ void RestoreDetector::update_witness() const {
 
 MarkerPosition RestoreDetector::get_position(const std::vector<std::string>& file_names) const {
   std::error_code error;
-  const std::string directory = std::filesystem::absolute(directory_, error).string();
+  const std::string directory = std::filesystem::absolute(directory_, error).lexically_normal().string();
   if (file_names.empty()) return {.directory = directory, .fingerprint = fingerprint_};
   const auto get_order = [](const std::string& file_name) {
     return std::pair(find_newest_marker({file_name}), file_name);

@@ -1,5 +1,7 @@
 #include "store/witness.hpp"
 
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -24,10 +26,27 @@ std::string make_fingerprint_field(const MarkerPosition& position) {
 
 }  // namespace
 
-Witness::Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id)
+std::string get_mount_identity(FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto get_file_id = [&](const std::filesystem::path& path) {
+    return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus{}).file_id;
+  };
+  const uint64_t device = get_file_id(directory / ".").first;
+  const std::filesystem::path device_path =
+      file_system.read_link(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device))).value_or("");
+  std::string identity = std::to_string(device);
+  if (device_path.empty()) return identity;
+  // Each driver creates this directory, with a new inode number, when it reads the superblock.
+  for (const char* driver_path : {"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs"})
+    identity += fmt::format("-{}", get_file_id(driver_path / device_path.filename()).second);
+  return identity;
+}
+
+Witness::Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id,
+                 std::string mount_identity)
     : file_system_(&file_system),
       path_prefix_(std::move(path_prefix)),
-      run_id_(compute_hex_digest("run " + format_hex(run_id))) {
+      run_id_(compute_hex_digest("run " + format_hex(run_id))),
+      mount_identity_(std::move(mount_identity)) {
   for (size_t index = 0; index < kLinkCount; ++index)
     targets_.at(index) = file_system.read_link(get_link_path(index)).value_or("");
 }
@@ -82,7 +101,7 @@ std::string Witness::get_link_path(size_t link_index) const {
 }
 
 std::string Witness::compute_proof(size_t link_index, const std::string& marker_file_name) const {
-  std::string text = marker_file_name;
+  std::string text = mount_identity_ + '/' + marker_file_name;
   for (size_t index = 0; index < kLinkCount; ++index)
     text += '/' + (index == link_index ? "" : targets_.at(index));
   return compute_hex_digest(text);

@@ -3,6 +3,8 @@
 //
 // A run cannot replace the link of another user, so a store has several link paths. Each run writes the first
 // one that it can, and its proof covers the targets of all others. Any later run thus invalidates it.
+// A run of release 968c958 or on another host writes no link, so the proof also ends with the mount of the
+// store's file system, which the restore of a device must interrupt.
 #pragma once
 
 #include "base/digest.hpp"
@@ -17,10 +19,15 @@ struct MarkerPosition {
   std::string file_name;
 };
 
+/// Returns a text that changes when the ext4, XFS or F2FS file system of `directory` is unmounted and mounted
+/// again, but not in a new mount namespace. For other file systems, it has only the device number.
+std::string get_mount_identity(FileSystem& file_system, const std::filesystem::path& directory);
+
 class Witness {
  public:
-  /// Reads the links whose paths start with `path_prefix`. `run_id` must differ for each run.
-  Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id);
+  /// Reads the links whose paths start with `path_prefix`. `run_id` must differ for each run. A proof holds
+  /// only for the `mount_identity` of the run that has written it.
+  Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id, std::string mount_identity);
 
   /// Returns whether the last run had caught up, and left the store at `marker_file_name`.
   [[nodiscard]] bool has_proof(const std::string& marker_file_name) const;
@@ -46,6 +53,7 @@ class Witness {
   FileSystem* file_system_;
   std::string path_prefix_;
   std::string run_id_;
+  std::string mount_identity_;
   std::array<std::string, kLinkCount> targets_;  ///< Empty for a missing link.
   bool is_proof_enabled_ = false;
   bool has_failed_ = false;

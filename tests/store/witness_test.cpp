@@ -18,7 +18,7 @@ class WitnessTest : public testing::Test {
     memory.set_fault_injector([=](testbed::DiskOperation /*operation*/, const std::filesystem::path& path) {
       return path == foreign_path ? testbed::DiskFault::kIoError : testbed::DiskFault::kNone;
     });
-    return {memory, "/witness", Digest{++run_count}};
+    return {memory, "/witness", Digest{++run_count}, std::to_string(mount_count)};
   }
 
   void write_proof(int64_t serial_number, const std::string& foreign_path = "") {
@@ -29,6 +29,7 @@ class WitnessTest : public testing::Test {
 
   testbed::SimulatedFileSystem memory;
   uint8_t run_count = 0;
+  int mount_count = 0;
 };
 
 TEST_F(WitnessTest, RunOfAnotherUserInvalidatesAProof) {
@@ -47,6 +48,13 @@ TEST_F(WitnessTest, TemporaryLinkOfAnotherUserPreventsNoProof) {
   write_proof(2, "/witness.new");
   EXPECT_FALSE(start_run().has_proof("1"));
   EXPECT_TRUE(start_run().has_proof("2"));
+}
+
+TEST_F(WitnessTest, ProofEndsWithTheMount) {
+  write_proof(1);
+  ++mount_count;
+  EXPECT_FALSE(start_run().has_proof("1"));
+  EXPECT_TRUE(start_run().has_later_marker(make_position(0)));
 }
 
 TEST_F(WitnessTest, ShowsALaterMarkerOrFingerprintWithoutAProof) {
