@@ -11,7 +11,7 @@ constexpr uint64_t kDriftDivisor = 1000;
 
 }  // namespace
 
-void ClockQuorum::add_samples(TimePoint now, std::span<const OriginReport> reports) {
+void ClockQuorum::add_samples(TimePoint now, TimePoint read_time, std::span<const OriginReport> reports) {
   // A new store can be on the machine of an earlier one, whose clock must not count twice.
   const auto is_new_store = [this](const OriginReport& report) {
     return report.description.store_id != own_store_id_ && !samples_.contains(report.description.store_id);
@@ -21,8 +21,8 @@ void ClockQuorum::add_samples(TimePoint now, std::span<const OriginReport> repor
   for (const OriginReport& report : reports) {
     if (report.description.store_id == own_store_id_) continue;
     // A read repeats its earlier reports with each further one.
-    Sample& sample = samples_.try_emplace(report.description.store_id, Sample{0, now}).first->second;
-    if (sample.unix_time != report.status.unix_time) sample = {report.status.unix_time, now};
+    Sample& sample = samples_[report.description.store_id];
+    if (read_time > sample.read_time) sample = {report.status.unix_time, now, read_time};
   }
 }
 

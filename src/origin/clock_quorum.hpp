@@ -9,8 +9,10 @@ class ClockQuorum {
  public:
   explicit ClockQuorum(const StoreId& own_store_id) : own_store_id_(own_store_id) {}
 
-  /// Call it at least once per second, or the samples expire.
-  void add_samples(TimePoint now, std::span<const OriginReport> reports);
+  /// Call it at least once per second, or the samples expire. `read_time` is the start of the read that has
+  /// brought `reports`. Reads overlap, and each origin's sample is that of the latest one that it has
+  /// answered.
+  void add_samples(TimePoint now, TimePoint read_time, std::span<const OriginReport> reports);
 
   /// Returns the latest time that a majority of the known clocks, and at least two, have reached. The clock
   /// of an origin that has become unreachable runs on with this origin's monotonic clock.
@@ -20,6 +22,7 @@ class ClockQuorum {
   struct Sample {
     uint64_t unix_time = 0;
     TimePoint arrival_time;
+    TimePoint read_time = TimePoint::min();
   };
 
   StoreId own_store_id_;

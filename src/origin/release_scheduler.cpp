@@ -61,8 +61,7 @@ void ReleaseScheduler::start_read(TimePoint now) {
   next_read_time_ = now + (is_imminent ? kFinalSamplingInterval : kEmbargoScanInterval);
   routing_->read_logs(now, [this, now, agreed_time = clocks_.get_agreed_time(now, own_time)](
                                TimePoint report_time, std::span<const OriginReport> reports, bool is_last) {
-    sampled_read_time_ = std::max(sampled_read_time_, now);
-    if (sampled_read_time_ == now) clocks_.add_samples(report_time, reports);
+    clocks_.add_samples(report_time, now, reports);
     if (agreed_time >= next_release_time_ && has_read_quorum(reports)) {
       for (const RecordPointer& record : list_embargoed_records())
         inventory_->add_record(attach_key_if_due(record, *agreed_time));

@@ -47,7 +47,6 @@ class ReleaseScheduler {
   uint64_t next_release_time_ = UINT64_MAX;
   TimePoint next_scan_time_ = kNoDeadline;
   TimePoint next_read_time_ = TimePoint::min();
-  TimePoint sampled_read_time_ = TimePoint::min();  ///< The start of the latest read that has a report.
 };
 
 }  // namespace rankcast

@@ -7,7 +7,7 @@ namespace {
 /// The parameter is the number of origins. Origins 0 and 1 receive the upload.
 class EmbargoTest : public testing::TestWithParam<size_t>, public ReleaseFixture {
  protected:
-  EmbargoTest() : ReleaseFixture(GetParam()) {}
+  explicit EmbargoTest(Duration rtt = 4ms) : ReleaseFixture(GetParam(), rtt) {}
 
   void SetUp() override {
     for (const size_t index : all_origins) {
@@ -224,6 +224,32 @@ TEST_P(EmbargoMajorityTest, OriginThatMissesAPostponementReleasesNothingEarly) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OriginCounts, EmbargoMajorityTest, testing::Values(3, 4));
+
+/// Each answer arrives after the next read of the clocks has started.
+class DistantEmbargoTest : public EmbargoTest {
+ protected:
+  DistantEmbargoTest() : EmbargoTest(300ms) {}
+
+  void expect_release_within(Duration duration) {
+    network.run_for(duration);
+    EXPECT_THAT(resolve_name(kTestName, add_router({0})), is_success());
+  }
+};
+
+TEST_P(DistantEmbargoTest, ReleaseAtShortNoticeHappens) {
+  schedule_release(3s);
+  expect_release_within(3s);
+}
+
+TEST_P(DistantEmbargoTest, OverdueReleaseHappensAfterARestartOfAllOrigins) {
+  schedule_release(30s);
+  for (const size_t index : all_origins) cluster.stop_origin(index);
+  network.run_for(40s);
+  for (const size_t index : all_origins) cluster.restart_origin(index);
+  expect_release_within(10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(OriginCounts, DistantEmbargoTest, testing::Values(2, 3));
 
 }  // namespace
 }  // namespace rankcast::testbed

@@ -11,7 +11,8 @@ namespace rankcast::testbed {
 
 class ReleaseFixture {
  public:
-  explicit ReleaseFixture(size_t origin_count) : cluster(origin_count), all_origins(origin_count) {
+  explicit ReleaseFixture(size_t origin_count, Duration rtt = 4ms)
+      : cluster(origin_count, 1, make_symmetric_link(200, rtt)), all_origins(origin_count) {
     std::iota(all_origins.begin(), all_origins.end(), 0);
   }
 
