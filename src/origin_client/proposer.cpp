@@ -43,6 +43,14 @@ bool may_follow_proposal(const RecordSet& records, const NameRecord& proposal) {
   return std::is_neq(compare_slots(sequence_number, proposal.sequence_number));
 }
 
+/// Returns whether the name has been withdrawn at some time after `proposal`, a tombstone, was chosen. Only a
+/// publication after a tombstone raises the epoch of a published name.
+bool has_withdrawal_passed(const RecordSet& records, const NameRecord& proposal) {
+  return std::holds_alternative<Tombstone>(proposal.change) && !proposal.get_reference().content_id &&
+         records.is_published() &&
+         get_epoch(records.get_sequence_number()) > get_epoch(proposal.sequence_number);
+}
+
 }  // namespace
 
 NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
@@ -250,6 +258,7 @@ bool Proposer::discard_outdated_proposal() {
   const uint64_t sequence_number = records.get_sequence_number();
   if (!own_proposal_ || is_slot_open(own_proposal_->sequence_number, sequence_number)) return true;
   may_be_superseded_ |= may_follow_proposal(records, *own_proposal_);
+  has_withdrawal_passed_ |= has_withdrawal_passed(records, *own_proposal_);
   if (is_own_proposal(*records.find_current_record())) {
     proposal_ = *own_proposal_;
     start_commit();
@@ -263,7 +272,11 @@ void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
   const RecordSet& records = get_records();
   Result<NameChange> change = retraction_reason_.and_then([&] { return options_.choose_change(records); });
   if (change && !has_proposed()) change = check_channels().and_then([&] { return change; });
-  if (may_be_superseded_ && !(change && is_in_effect(*change, records))) {
+  const bool is_outcome_hidden = may_be_superseded_ && !(change && is_in_effect(*change, records));
+  if (is_outcome_hidden && has_withdrawal_passed_ && !own_proposal_ && retraction_reason_) {
+    // If the tombstone was another publisher's, this unpublish was a repeat of it, which succeeds too.
+    finish_read(now, {});
+  } else if (is_outcome_hidden) {
     if (!own_proposal_) options_.handle_hidden_outcome(records);
     // Proposing again could apply the change twice, and undo the change that has followed it.
     result_ = make_error(ErrorCode::kUnavailable, "other publishers have changed the name in the meantime");

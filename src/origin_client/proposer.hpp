@@ -187,7 +187,9 @@ class Proposer final : private RoutingDelegate {
   /// proposal, this publisher can therefore replace it by a neutral change.
   bool is_retractable_ = false;
   Result<> retraction_reason_;
-  bool may_be_superseded_ = false;      ///< An earlier proposal may have been committed, and replaced since.
+  bool may_be_superseded_ = false;  ///< An earlier proposal may have been committed, and replaced since.
+  bool has_withdrawal_passed_ =
+      false;  ///< The name was withdrawn during this unpublish, and published again.
   bool have_holders_accepted_ = false;  ///< In the running ballot.
   bool is_enabled_ = true;
   Duration max_backoff_{};
