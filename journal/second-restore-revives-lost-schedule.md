@@ -1,17 +1,23 @@
-# A second restore revives a lost schedule (open)
+# A second restore revived a lost schedule
 
-Case `second_restore_revives_lost_schedule`, found by a model developer, by reading.
+Cases `second_restore_revives_lost_schedule` and `second_restore_hides_release_at_routers`, found by a model developer, by reading.
 
-**Symptom.** All origins were restored twice within an hour. A router that was paused during the second restore returned a release time from between them, which replaced a later postponement.
+**Symptom.** All origins were restored twice within an hour. A router that was paused during the second restore returned a release time or an unpublish from between them, which replaced a later change.
 
-**Cause.** After a restore, the slot of a published name skips to the hours since 2026. That outnumbers the lost records only if fewer changes than hours lie between the two restores.
+**Cause.** After a restore, the slot of a published name skips to the hours since 2026. That outnumbers the lost records only if fewer changes than hours lie between the two restores. No numbering
+can do better in general: both restores start from the same state, and an epoch has a bounded number of slots.
 
-| Option, compared on paper | Why it was not built |
+**Fix.** The rounds of the origins carry the time of the last restore. A manifest whose slot has reached that hour was voted afterwards, and only the log of an origin may replace it by a record from an
+earlier epoch than the restore. An origin ignores such a record from a router. A router drops it once all origins are reachable and none has it. A router that has a record which the origins lack
+asks them for their rounds at once, so that its next client is not shown the lost record.
+
+| Rejected option | Why |
 |---|---|
 | A finer unit than hours | Half of the 1,000,000 slots would last less than a year at one per minute |
 | The rule of [lost-republication-overrides-release.md](lost-republication-overrides-release.md) | The lost record has the same epoch and a later slot, like an ordinary successor |
-| Origins ignore routers' records for names that were changed after any restore | An origin that is cut off would no longer learn a withdrawal from a router, and that router would hide the release |
+| Ignore all records from routers for such names | An origin that is cut off would not learn a withdrawal. A tombstone from after the restore has the restore's epoch, so the chosen rule admits it |
 
-Restarting the routers without their disk caches before the second restore avoids it.
+**Cost.** For a name that has kept its content across a restore and changed since, an origin that reaches no other learns no new release time from a router. It releases nothing without a read quorum anyway.
+A router of `968c958` keeps the lost record until it restarts.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The cases.

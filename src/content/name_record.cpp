@@ -117,6 +117,13 @@ bool follows_loss_of(const NameRecord& later, const NameRecord& lost) {
          get_slot(later.sequence_number) > get_min_slot(lost_epoch);
 }
 
+bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch) {
+  const uint64_t min_slot = get_min_slot(restore_epoch);
+  return later.get_manifest() != nullptr && min_slot > 0 && get_slot(later.sequence_number) >= min_slot &&
+         get_epoch(other.sequence_number) < restore_epoch && other.signature != later.signature &&
+         supersedes(other, later);
+}
+
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record) {
   if (record->get_manifest() == nullptr) return nullptr;
   return {record, record->get_manifest()};

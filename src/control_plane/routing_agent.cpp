@@ -142,7 +142,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
     } else if (auto& record = std::get<NameRecord>(message);
                catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
-      if (!catalog_.get_records(record.get_name()).has_replaced_lost_record(record))
+      if (!catalog_.may_be_lost(record))
         received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
@@ -155,6 +155,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     } else if ((answer.query.query_id & kProofQueryFlag) != 0) {
       prover_.handle_answer(answer);
     } else {
+      catalog_.raise_restore_epoch(get_epoch(answer.status.max_round));
       barrier_.handle_answer(answer);
     }
   }
@@ -206,6 +207,18 @@ class RoutingAgent::Implementation final : public FaceListener {
     }
   }
 
+  /// The answers of a read show the time of the last restore, with which the catalog drops lost records.
+  void query_restore_epoch(TimePoint now) {
+    if (faces_->get_options().role != Role::kRouter) return;
+    std::vector<NodeId> origin_ids = catalog_.has_all_voters() ? checked_origin_ids_ : std::vector<NodeId>();
+    if (std::exchange(queried_origin_ids_, origin_ids) == origin_ids || origin_ids.empty() ||
+        catalog_.list_records_missing_from(origin_ids).empty())
+      return;
+    barrier_.start_read(
+        now, "",
+        [](TimePoint /*now*/, std::span<const OriginReport> /*reports*/, bool is_last) { return is_last; });
+  }
+
   [[nodiscard]] bool is_catalog_current() const {
     return rankcast::is_catalog_synchronized(catalog_, routes_) &&
            std::ranges::any_of(catalog_.list_logs(), [&](NodeId origin_id) {
@@ -239,6 +252,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (faces_->get_options().role == Role::kRouter)
       deadline_ = std::min(deadline_, record_exchange_.poll(now));
     if (catalog_.has_unlogged_names() && is_catalog_current()) catalog_.remove_unlogged_names();
+    query_restore_epoch(now);
 
     // From here on, callbacks can call schedule_poll().
     for (const NodeRevocation& revocation : trust_.take_received_revocations())
@@ -321,6 +335,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   std::unique_ptr<OriginLog> origin_log_;
   std::vector<RecordPointer> received_records_;
   std::vector<NodeId> checked_origin_ids_;  ///< The reachable origins at the last send_orphaned_records().
+  std::vector<NodeId> queried_origin_ids_;  ///< The same for query_restore_epoch().
   bool has_started_ = false;
   std::pair<uint64_t, bool> reported_catalog_state_;  ///< The revision, and whether a log is loading.
   TimePoint deadline_ = TimePoint::min();
@@ -443,6 +458,7 @@ void RoutingAgent::start_origin(OriginDescription description) {
 
 void RoutingAgent::set_voter_status(const VoterStatus& status) {
   implementation_->queries_.set_local_status(status);
+  implementation_->catalog_.raise_restore_epoch(get_epoch(status.max_round));
   if (status.state == VoterState::kCurrent && implementation_->origin_log_->mark_current())
     implementation_->schedule_poll();
 }

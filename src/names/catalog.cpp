@@ -60,6 +60,18 @@ void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {
   for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
 }
 
+void Catalog::raise_restore_epoch(uint64_t epoch) {
+  if (epoch <= restore_epoch_) return;
+  restore_epoch_ = epoch;
+  for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
+}
+
+bool Catalog::may_be_lost(const NameRecord& record) const {
+  const RecordPointer current = get_records(record.get_name()).find_current_record();
+  return current &&
+         (follows_loss_of(*current, record) || may_follow_loss_of(*current, record, restore_epoch_));
+}
+
 LogState& Catalog::open_log(const KnownOrigin& origin) {
   const OriginCredential& credential = origin.credentials.back();
   LogState& state = logs_[credential.origin_id].state;
@@ -447,15 +459,17 @@ void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
 
 void Catalog::drop_lost_record(NameMap::iterator name) {
   const RecordPointer current = name->second.records.find_current_record();
-  const auto follows_loss = [&](const StoredEntry& stored) {
-    return follows_loss_of(*stored.entry.record, *current);
+  const auto follows_loss = [&](const RecordPointer& record) {
+    return follows_loss_of(*record, *current) ||
+           (voters_.is_complete() && may_follow_loss_of(*record, *current, restore_epoch_));
   };
-  if (!current || std::ranges::none_of(name->second.entries, follows_loss)) return;
+  const auto get_record = [](const StoredEntry& stored) { return stored.entry.record; };
+  if (!current || std::ranges::none_of(name->second.entries, follows_loss, get_record)) return;
   RecordSet logged_records;
   for (const auto& [origin_id, entry] : name->second.entries) {
     if (!entry.ballot && !voters_.is_retired(origin_id)) logged_records.add_record(entry.record);
   }
-  if (!logged_records.has_replaced_lost_record(*current)) return;
+  if (std::ranges::none_of(logged_records.get_records(), follows_loss)) return;
   note_change(name);
   remove_from_indexes(name);
   name->second.records = {};

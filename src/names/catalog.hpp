@@ -49,6 +49,15 @@ class Catalog {
   void update_voters(const std::function<bool(NodeId)>& is_reachable);
   [[nodiscard]] bool is_origin_retired(NodeId origin_id) const { return voters_.is_retired(origin_id); }
 
+  [[nodiscard]] bool has_all_voters() const { return voters_.is_complete(); }
+
+  /// Takes the epoch of an origin's VoterStatus::max_round, which is the time of the last restore.
+  void raise_restore_epoch(uint64_t epoch);
+
+  /// Returns whether a restore may have lost `record`, and the name has been changed since. Only the log of
+  /// an origin may then replace the current record by it.
+  [[nodiscard]] bool may_be_lost(const NameRecord& record) const;
+
   /// Creates the log if it does not exist.
   LogState& open_log(const KnownOrigin& origin);
   void remove_log(NodeId origin_id);
@@ -218,6 +227,7 @@ class Catalog {
   std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;
+  uint64_t restore_epoch_ = 0;
   bool has_unlogged_names_ = false;
   Counters counters_;
 };
