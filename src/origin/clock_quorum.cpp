@@ -18,6 +18,7 @@ void ClockQuorum::add_samples(TimePoint now, TimePoint read_time, std::span<cons
   };
   if (now >= expiry_time_ || std::ranges::any_of(reports, is_new_store)) samples_.clear();
   expiry_time_ = now + kMaxSamplingGap;
+  origin_count_ = get_origin_count(reports);
   for (const OriginReport& report : reports) {
     if (report.description.store_id == own_store_id_) continue;
     // A read repeats its earlier reports with each further one.
@@ -26,15 +27,19 @@ void ClockQuorum::add_samples(TimePoint now, TimePoint read_time, std::span<cons
   }
 }
 
-std::optional<uint64_t> ClockQuorum::get_agreed_time(TimePoint now, uint64_t own_unix_time) const {
+std::optional<uint64_t> ClockQuorum::get_agreed_time(TimePoint now, uint64_t own_unix_time,
+                                                     size_t reachable_count) const {
   if (samples_.empty() || now >= expiry_time_) return std::nullopt;
   std::vector<uint64_t> times{own_unix_time};
   for (const auto& [store_id, sample] : samples_) {
     const auto elapsed_us = static_cast<uint64_t>((now - sample.arrival_time) / 1us);
     times.push_back(sample.unix_time + elapsed_us - (elapsed_us / kDriftDivisor));
   }
+  const size_t known_count = std::max(times.size(), std::min(reachable_count, origin_count_));
+  const size_t required_count = std::max(get_majority(known_count), get_read_quorum(origin_count_));
+  if (times.size() < required_count) return std::nullopt;
   std::ranges::sort(times, std::greater());
-  return times[get_majority(times.size()) - 1];
+  return times[required_count - 1];
 }
 
 }  // namespace rankcast

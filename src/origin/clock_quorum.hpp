@@ -14,9 +14,11 @@ class ClockQuorum {
   /// answered.
   void add_samples(TimePoint now, TimePoint read_time, std::span<const OriginReport> reports);
 
-  /// Returns the latest time that a majority of the known clocks, and at least two, have reached. The clock
-  /// of an origin that has become unreachable runs on with this origin's monotonic clock.
-  [[nodiscard]] std::optional<uint64_t> get_agreed_time(TimePoint now, uint64_t own_unix_time) const;
+  /// Returns the latest time that two clocks, a read quorum of all clocks and a majority of the known ones
+  /// have reached. The `reachable_count` origins, which include this one, are known even before their first
+  /// sample. The clock of an origin that has become unreachable runs on with this origin's monotonic clock.
+  [[nodiscard]] std::optional<uint64_t> get_agreed_time(TimePoint now, uint64_t own_unix_time,
+                                                        size_t reachable_count) const;
 
  private:
   struct Sample {
@@ -27,6 +29,7 @@ class ClockQuorum {
 
   StoreId own_store_id_;
   std::map<StoreId, Sample> samples_;
+  size_t origin_count_ = 0;
   TimePoint expiry_time_ = TimePoint::min();
 };
 

@@ -59,8 +59,10 @@ void ReleaseScheduler::start_read(TimePoint now) {
   const uint64_t own_time = options_->get_unix_time(now);
   const bool is_imminent = own_time + (kFinalSamplingPeriod / 1us) >= next_release_time_;
   next_read_time_ = now + (is_imminent ? kFinalSamplingInterval : kEmbargoScanInterval);
-  routing_->read_logs(now, [this, now, agreed_time = clocks_.get_agreed_time(now, own_time)](
-                               TimePoint report_time, std::span<const OriginReport> reports, bool is_last) {
+  const std::optional<uint64_t> agreed_time =
+      clocks_.get_agreed_time(now, own_time, routing_->list_remote_origins().size() + 1);
+  routing_->read_logs(now, [this, now, agreed_time](TimePoint report_time,
+                                                    std::span<const OriginReport> reports, bool is_last) {
     clocks_.add_samples(report_time, now, reports);
     if (agreed_time >= next_release_time_ && has_read_quorum(reports)) {
       for (const RecordPointer& record : list_embargoed_records())
