@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <span>
 
 #include "base/geometry.hpp"
@@ -24,9 +25,17 @@ class SliceSource {
  public:
   virtual ~SliceSource() = default;
 
-  /// A verified source has full rank and matches the manifest. The coefficients of its slices are the
-  /// expansion of their seeds.
+  /// A verified source matches the manifest, and has full rank in each stripe that it does not omit. The
+  /// coefficients of its slices are the expansion of their seeds.
   [[nodiscard]] virtual bool is_verified() const = 0;
+
+  /// Returns whether a rank of 0 means that this verified source lacks the stripe.
+  [[nodiscard]] virtual bool may_omit_stripes() const { return false; }
+
+  /// Returns a source that omits `stripe` too, or nullptr if that would release no memory.
+  [[nodiscard]] virtual std::shared_ptr<const SliceSource> copy_without_stripe(StripeIndex /*stripe*/) const {
+    return nullptr;
+  }
 
   [[nodiscard]] virtual StripeCounts get_ranks() const = 0;
 

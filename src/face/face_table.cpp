@@ -346,6 +346,17 @@ size_t FaceTable::get_open_interest_count(FaceId face_id) const {
   return session == nullptr ? 0 : session->get_open_interests().size();
 }
 
+size_t FaceTable::count_omitted_stripes(FaceId face_id) const {
+  size_t stripe_count = 0;
+  if (const Session* session = implementation_->find_session(face_id)) {
+    for (const auto& [request_id, open_interest] : session->get_open_interests()) {
+      if (open_interest.source && open_interest.source->may_omit_stripes())
+        stripe_count += std::ranges::count(open_interest.source->get_ranks(), 0);
+    }
+  }
+  return stripe_count;
+}
+
 FaceTable::AnswerCounts FaceTable::get_answer_counts(FaceId face_id) const {
   const Session* session = implementation_->find_session(face_id);
   if (session == nullptr) return {};

@@ -99,6 +99,9 @@ class FaceTable final : public Node {
 
   /// Returns the number of the neighbor's Interests that have not ended, answered or not.
   [[nodiscard]] size_t get_open_interest_count(FaceId face_id) const;
+
+  /// Returns how many stripes the sources of the face's answers omit.
+  [[nodiscard]] size_t count_omitted_stripes(FaceId face_id) const;
   [[nodiscard]] std::vector<std::pair<RequestId, GenerationKey>> list_open_interests(FaceId face_id) const;
 
   struct AnswerCounts {

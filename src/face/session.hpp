@@ -35,7 +35,9 @@ class Session final : private TransportListener {
   [[nodiscard]] bool has_open_requests() const override { return requester_.has_open_requests(); }
   [[nodiscard]] size_t get_queued_slice_count() const override { return answers_.get_queued_count(); }
   SliceBatch take_slices(size_t max_count) override { return answers_.take_slices(max_count); }
-  void handle_slices_delivered(const SliceRun& run) override { answers_.handle_slices_delivered(run); }
+  void handle_slices_delivered(TimePoint now, const SliceRun& run) override {
+    responder_.handle_slices_delivered(now, run);
+  }
   void handle_slices_lost(const SliceRun& run) override { answers_.handle_slices_lost(run); }
 
   FaceContext* context_;

@@ -39,7 +39,7 @@ class TransportListener {
   /// Dequeues from 1 to `max_count` slices. Requires that one is queued. The transport later reports each
   /// slice as delivered or as lost; a reliable transport does so as soon as it has written them.
   virtual SliceBatch take_slices(size_t max_count) = 0;
-  virtual void handle_slices_delivered(const SliceRun& run) = 0;
+  virtual void handle_slices_delivered(TimePoint now, const SliceRun& run) = 0;
   virtual void handle_slices_lost(const SliceRun& run) = 0;
 };
 

@@ -73,6 +73,9 @@ void MissPipeline::collect_metrics(MetricList& metrics) const {
                       counters_.merged_demands);
   metrics.add_counter("rankcast_pit_partial_answers_total", "Interests answered by recoding below full rank.",
                       counters_.partial_answers);
+  metrics.add_counter("rankcast_pit_truncated_answers_total",
+                      "Interests answered with only some of their stripes, for lack of memory.",
+                      stripe_limiter_.get_truncated_count());
   metrics.add_counter("rankcast_pit_stalled_entries_total",
                       "Misses that went first because a console made no progress.",
                       counters_.stalled_entries);

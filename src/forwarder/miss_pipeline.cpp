@@ -45,6 +45,9 @@ MissPipeline::MissPipeline(const RouterOptions& options, FaceTable& faces, Routi
 TimePoint MissPipeline::poll(TimePoint now) {
   for (const auto& [key, stall_time] : stall_detector_.find_stalled_misses(now))
     prioritize_entry(key, stall_time);
+  // A write to the disk pins the generation beside the copies of its stripes.
+  admission_.set_extra_footprint(disk_cache_ != nullptr && stripe_limiter_.is_active() ? kGenerationBytes
+                                                                                       : 0);
   const TimePoint admission_deadline = admission_.poll(now);
   const TimePoint consumer_deadline = consumer_.poll(now);
   return admission_.needs_poll()
@@ -174,6 +177,10 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
     read_positions_.record_miss(now, key);
   if (demand.interest.is_relayed &&
       should_decode_for_relays(get_route(key.content_id), entry.get_required_ranks()))
+    entry.require_full_rank();
+  // A partial result with one whole stripe would pin as much as a generation.
+  if (demand.client_address && stripe_limiter_.is_active() &&
+      std::ranges::max(demand.interest.counts) == get_full_ranks(entry.get_size())[0])
     entry.require_full_rank();
   admission_.add_demand(key, pit_.get_flow(demand));
   request_upstream(key, entry);
@@ -313,15 +320,19 @@ void MissPipeline::handle_decoder_created(const GenerationKey& key) {
     remove_entry(key);
 }
 
-void MissPipeline::handle_generation(TimePoint /*now*/, const GenerationKey& key,
-                                     GenerationPointer generation) {
+void MissPipeline::handle_generation(TimePoint now, const GenerationKey& key, GenerationPointer generation) {
   const PitEntry* entry = pit_.find_entry(key);
   if (entry == nullptr || entry->get_stage() == MissStage::kReadingDisk) return;
   admission_.remove_entry(key);
   if (entry->is_expedited() && entry->get_demands().empty()) stall_detector_.end_waits(key);
-  const GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
+  GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
   cache_hash_pages(ContentLayout(entry->get_manifest()->size_bytes), key);
   if (disk_cache_ != nullptr) disk_cache_->write_generation(key, cached_generation);
+  if (auto stripes = stripe_limiter_.copy_stripes(now, *entry, *cached_generation)) {
+    answer_demand(*entry, entry->get_demands().begin()->second.demand, std::move(stripes));
+    cached_generation = nullptr;
+    store_->reserve_memory(0);
+  }
   while (!entry->get_demands().empty())
     answer_demand(*entry, entry->get_demands().begin()->second.demand, cached_generation);
   pit_.remove_entry(key);

@@ -6,6 +6,7 @@
 #include "forwarder/local_fetcher.hpp"
 #include "forwarder/read_positions.hpp"
 #include "forwarder/stall_detector.hpp"
+#include "forwarder/stripe_limiter.hpp"
 #include "tables/admission_queue.hpp"
 
 namespace rankcast {
@@ -97,6 +98,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   DemandFilter filter_;
   ReadPositions read_positions_;
   StallDetector stall_detector_{pit_};
+  StripeLimiter stripe_limiter_{pit_, admission_, store_->get_budget()};
   Counters counters_;
 };
 

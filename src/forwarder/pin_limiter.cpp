@@ -33,13 +33,13 @@ constexpr size_t kManyFacesCount = 8;
 std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<const FaceUsage> faces,
                                                    size_t shared_count, size_t max_address_count) {
   struct AddressUsage {
-    size_t answer_count = 0;
+    size_t stripe_count = 0;
     size_t pinning_face_count = 0;
     size_t granted_count = 0;
   };
   std::map<IpAddress, AddressUsage> addresses;
   for (const FaceUsage& face : faces) {
-    addresses[face.address].answer_count += face.answer_count;
+    addresses[face.address].stripe_count += (face.answer_count * kStripeCount) - face.omitted_stripe_count;
     addresses[face.address].pinning_face_count += face.answer_count > 0 ? 1 : 0;
   }
 
@@ -47,13 +47,14 @@ std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<cons
   for (const FaceUsage& face : faces) {
     const size_t address_share = (shared_count + addresses.size() - 1) / addresses.size();
     AddressUsage& address = addresses[face.address];
+    const size_t pinned_count = address.stripe_count / kStripeCount;
     std::optional<size_t> allowed_count =
         observe_face(now, face, shared_count == 0 ? 1 : kMaxUnconfirmedCount);
     if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount &&
-        address.answer_count > max_address_count) {
+        pinned_count > max_address_count) {
       allowed_count = 0;
     }
-    if (!allowed_count || address.answer_count <= address_share) continue;
+    if (!allowed_count || pinned_count <= address_share) continue;
     const size_t retained_count = *allowed_count + (address.granted_count++ < address_share ? 1 : 0);
     observations_.at(face.face_id).answer_count = retained_count;
     restrictions_[face.face_id] = {now, retained_count};

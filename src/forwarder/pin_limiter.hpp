@@ -16,6 +16,7 @@ struct FaceUsage {
   size_t answer_count = 0;  ///< Answered Interests that have not ended. Each pins one generation.
   uint64_t bytes_sent = 0;
   Duration rtt{};
+  size_t omitted_stripe_count = 0;  ///< The stripes of those generations that are not pinned.
 };
 
 struct ShedDecision {

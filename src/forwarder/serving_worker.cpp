@@ -191,7 +191,7 @@ void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& r
     if (request.exempt_face == WorkerFaceId{worker_index_, face_id}) continue;
     const FaceInfo& face = *faces_.find_face(face_id);
     usages.push_back({face_id, get_quota_address(face.path.remote.ip), count_answered_interests(face_id),
-                      face.bytes_sent, face.smoothed_rtt});
+                      face.bytes_sent, face.smoothed_rtt, faces_.count_omitted_stripes(face_id)});
   }
   for (const auto& [face_id, retained_count] :
        pin_limiter_.select_faces(now, usages, request.shared_count, request.max_address_count)) {

@@ -75,7 +75,9 @@ void AdmissionQueue::queue_entry(const GenerationKey& key, Round round) {
 }
 
 uint64_t AdmissionQueue::get_footprint(const GenerationKey& key) const {
-  return get_generation_footprint(pit_->find_entry(key)->get_size()) + kDecoderOverheadBytes;
+  const PitEntry& entry = *pit_->find_entry(key);
+  return get_generation_footprint(entry.get_size()) + kDecoderOverheadBytes +
+         (entry.is_hash_page() ? 0 : extra_footprint_bytes_);
 }
 
 AdmissionQueue::Round AdmissionQueue::assign_round(const AdmissionFlow& flow) {

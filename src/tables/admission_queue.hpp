@@ -68,6 +68,9 @@ class AdmissionQueue {
   /// Evicts cached generations, then idle entries, until `size_bytes` fit. Returns nullptr if they do not.
   MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 
+  /// Makes each later admission of data reserve `size_bytes` beyond its decoder.
+  void set_extra_footprint(uint64_t size_bytes) { extra_footprint_bytes_ = size_bytes; }
+
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
@@ -77,6 +80,7 @@ class AdmissionQueue {
   /// Returns whether data entries have recently stayed queued although a slot was free.
   [[nodiscard]] bool is_memory_bound() const { return is_memory_bound_; }
   [[nodiscard]] size_t get_max_admitted_count() const { return data_.max_admitted_count; }
+  [[nodiscard]] size_t get_admitted_count() const { return data_.admitted_count; }
   [[nodiscard]] size_t get_queued_count() const { return data_.queue.size() + pages_.queue.size(); }
   [[nodiscard]] size_t get_idle_count() const { return idle_entries_.size(); }
 
@@ -118,6 +122,7 @@ class AdmissionQueue {
   Round current_round_ = 0;
   Round next_priority_round_ = INT64_MIN;
   uint64_t admission_count_ = 0;
+  uint64_t extra_footprint_bytes_ = 0;
   TimePoint last_progress_time_;
   TimePoint next_pressure_check_time_ = kNoDeadline;
   bool needs_poll_ = false;

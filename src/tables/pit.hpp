@@ -138,6 +138,9 @@ class Pit {
 
   [[nodiscard]] const DemandWeights& get_weights() const { return weights_; }
 
+  /// Returns how many faces have demands.
+  [[nodiscard]] size_t get_face_count() const { return face_demands_.size(); }
+
   /// Returns how many faces of the address have demands.
   [[nodiscard]] size_t get_face_count(const IpAddress& client_address) const;
 

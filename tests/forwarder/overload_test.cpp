@@ -181,6 +181,35 @@ TEST_F(OverloadTest, StalledContentYieldsMemoryToAnother) {
   EXPECT_GT(router.get_metric("rankcast_pit_preemptions_total"), 0);
 }
 
+TEST_F(OverloadTest, TruncatedAnswersEndWithANackAndStayWithinTheCache) {
+  const testbed::HostId origin = add_origin(96);
+  for (const auto& disk_cache : {std::optional<DiskCacheOptions>(),
+                                 {DiskCacheOptions{.directory = "/cache", .capacity_bytes = 64 << 20}}}) {
+    const TestRouter& router = add_router(
+        {{origin}}, {.worker_count = 2, .cache_size_bytes = kSmallCacheBytes, .disk_cache = disk_cache});
+    std::vector<ProbeNode*> probes(48);
+    for (ProbeNode*& probe : probes) probe = &add_probe(router);
+    std::vector<const ProbeNode::Request*> requests;
+    for (GenerationIndex index = 0; index < 96; ++index) {
+      probes[index / 2]->limit_rate(200);
+      requests.push_back(&probes[index / 2]->send_interest({get_key(index)}));
+    }
+    const auto has_ended = [](const ProbeNode::Request* request) {
+      return request->nack_reason || request->verified_slice_count == kGenerationSize * kStripeCount;
+    };
+    for (int step = 0; step < 1000 && !std::ranges::all_of(requests, has_ended); ++step) {
+      network.run_for(10ms);
+      ASSERT_LE(router.get_metric("rankcast_cache_used_bytes"), 1.05 * kSmallCacheBytes);
+    }
+    EXPECT_TRUE(std::ranges::all_of(requests, has_ended));
+    const auto is_truncated = [](const ProbeNode::Request* request) {
+      return request->nack_reason == NackReason::kCancelled &&
+             request->verified_slice_count % kGenerationSize == 0 && request->verified_slice_count > 0;
+    };
+    EXPECT_GT(std::ranges::count_if(requests, is_truncated), 10);
+  }
+}
+
 TEST_F(RouterNetworkTest, LossAtMostDoublesAFetchThroughTheSmallestCache) {
   const testbed::HostId origin = add_origin(100);
   network.run_for(1s);

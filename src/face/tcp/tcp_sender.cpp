@@ -78,7 +78,7 @@ void TcpSender::send_slices(TimePoint now, DatagramSink& sink, size_t max_count)
       write_tcp_data_header(header, pacer_.has_value(), &packets[index * size_bytes]);
     });
     sent_count += batch.run.count;
-    listener_->handle_slices_delivered(batch.run);
+    listener_->handle_slices_delivered(now, batch.run);
   }
   rate_limiter_.finish_burst(now, rate_limit_pps_, count, queued_count - count);
 }

@@ -36,6 +36,16 @@ void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment
   }
 }
 
+// Spare slices can complete a stripe while others of it are still queued.
+void release_stripe_if_delivered(OpenInterest& open_interest, StripeIndex stripe) {
+  if (open_interest.undelivered_counts[stripe] > 0 || open_interest.repair_counts[stripe] > 0 ||
+      open_interest.sent_counts[stripe] < open_interest.answered_counts[stripe] ||
+      open_interest.source->get_ranks()[stripe] == 0)
+    return;
+  if (auto source = open_interest.source->copy_without_stripe(stripe))
+    open_interest.source = std::move(source);
+}
+
 }  // namespace
 
 AnswerQueue::AnswerQueue(FaceContext& context, const FaceInfo& info)
@@ -81,6 +91,15 @@ void AnswerQueue::answer_interest(OpenInterest& open_interest, std::shared_ptr<c
     };
     queue.insert(std::ranges::upper_bound(queue, get_age(&open_interest), std::greater{}, get_age),
                  &open_interest);
+  }
+}
+
+void AnswerQueue::truncate_interest(OpenInterest& open_interest, const StripeCounts& ranks) {
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    if (ranks[stripe] > 0 || open_interest.interest.counts[stripe] == 0) continue;
+    open_interest.interest.counts[stripe] = 0;
+    open_interest.undelivered_counts[stripe] = 0;
+    open_interest.is_truncated = true;
   }
 }
 
@@ -155,12 +174,18 @@ OpenInterest* AnswerQueue::find_interest(const SliceRun& run) {
                                                                                        : nullptr;
 }
 
-void AnswerQueue::handle_slices_delivered(const SliceRun& run) {
+bool AnswerQueue::handle_slices_delivered(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run);
-  if (open_interest == nullptr) return;
+  if (open_interest == nullptr) return false;
   uint8_t& undelivered_count = open_interest->undelivered_counts[run.stripe];
   undelivered_count -= std::min(undelivered_count, run.count);
-  if (open_interest->undelivered_counts == StripeCounts{}) remove_interest(*open_interest);
+  if (open_interest->undelivered_counts != StripeCounts{}) {
+    release_stripe_if_delivered(*open_interest, run.stripe);
+    return false;
+  }
+  const bool is_truncated = open_interest->is_truncated;
+  remove_interest(*open_interest);
+  return is_truncated;
 }
 
 uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t round) const {
@@ -178,6 +203,7 @@ void AnswerQueue::handle_slices_lost(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run);
   if (open_interest == nullptr) return;
   has_lost_burst_ = has_lost_burst_ || run.count >= kMinBurstSlices;
+  if (open_interest->source->get_ranks()[run.stripe] == 0) return;  // A spare slice of a released stripe.
   uint8_t& spare_count = open_interest->spare_counts[run.stripe];
   // The spares are for lost repairs. The losses of a first transmission arrive in several reports, and would
   // use them up.

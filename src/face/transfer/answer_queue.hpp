@@ -24,6 +24,7 @@ struct OpenInterest {
   CoefficientSeed first_seed = 0;
   uint8_t repair_round = 0;  ///< 1 after the loss of a first transmission, 2 after the loss of a repair, ...
   bool is_waiting_announced = false;
+  bool is_truncated = false;  ///< `interest` has lost stripes, which the neighbor must request again.
 
   [[nodiscard]] bool is_waiting() const { return answered_counts != interest.counts; }
 };
@@ -36,11 +37,16 @@ class AnswerQueue {
   bool add_interest(RequestId request_id, const Interest& interest);
   OpenInterest* find_interest(RequestId request_id);
   void answer_interest(OpenInterest& open_interest, std::shared_ptr<const SliceSource> source);
+
+  /// Reduces an Interest without a source to the stripes that have a rank in `ranks`.
+  static void truncate_interest(OpenInterest& open_interest, const StripeCounts& ranks);
   void remove_interest(OpenInterest& open_interest);
 
   /// Takes repairs first, then urgent Interests, then the others. Requires get_queued_count() > 0.
   SliceBatch take_slices(size_t max_count);
-  void handle_slices_delivered(const SliceRun& run);
+
+  /// Returns whether `run` has ended a truncated Interest.
+  [[nodiscard]] bool handle_slices_delivered(const SliceRun& run);
 
   /// Queues a new combination for each slice that no spare slice covers.
   void handle_slices_lost(const SliceRun& run);

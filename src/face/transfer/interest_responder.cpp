@@ -43,6 +43,7 @@ void InterestResponder::answer_interest(TimePoint now, RequestId request_id,
                                         std::shared_ptr<const SliceSource> source) {
   OpenInterest* open_interest = answers_->find_interest(request_id);
   if (open_interest == nullptr) return;
+  if (source->may_omit_stripes()) AnswerQueue::truncate_interest(*open_interest, source->get_ranks());
   if (context_->options.hooks.wrap_source) source = context_->options.hooks.wrap_source(std::move(source));
   answers_->answer_interest(*open_interest, std::move(source));
   if (open_interest->is_waiting()) {
@@ -51,6 +52,12 @@ void InterestResponder::answer_interest(TimePoint now, RequestId request_id,
     open_interest->is_waiting_announced = false;
     transport_->send_frame(now, encode_transfer_frame(ReadyFrame{request_id}), FrameUrgency::kDeferrable);
   }
+}
+
+void InterestResponder::handle_slices_delivered(TimePoint now, const SliceRun& run) {
+  if (!answers_->handle_slices_delivered(run)) return;
+  transport_->send_frame(now, encode_transfer_frame(NackFrame{run.request_id, {NackReason::kCancelled, {}}}),
+                         FrameUrgency::kCritical);
 }
 
 void InterestResponder::mark_memory_bound(RequestId request_id) {

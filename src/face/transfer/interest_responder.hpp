@@ -27,6 +27,9 @@ class InterestResponder {
   void reject_interest(TimePoint now, RequestId request_id, const Nack& nack);
   void shed_answers(TimePoint now, size_t retained_count, const Nack& nack);
 
+  /// Ends a truncated Interest with a Nack once its stripes are delivered.
+  void handle_slices_delivered(TimePoint now, const SliceRun& run);
+
   /// Tells the Interest handler about every Interest that is still waiting. Call it when the session ends.
   void cancel_waiting_interests(TimePoint now);
 

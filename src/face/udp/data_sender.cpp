@@ -31,7 +31,7 @@ bool DataSender::handle_loss_report(TimePoint now, const LossReportFrame& report
       if (is_lost) {
         listener_->handle_slices_lost(run);
       } else {
-        listener_->handle_slices_delivered(run);
+        listener_->handle_slices_delivered(now, run);
       }
     }
     is_lost = !is_lost;
