@@ -13,4 +13,4 @@ An independent model tester (versions) found it. Case: `leftover_vote_lets_unpub
 
 **Cost.** With an origin down, a `channel set` that meets such a vote can exit 3 instead of 4.
 
-**Tests.** The case, and `ChannelTest.OnlyAForcedUnpublishCompletesAVoteAgainstALiveTargetWhileAnOriginIsDown`.
+**Tests.** The case, `ChannelTest.OnlyAForcedUnpublishCompletesAVoteAgainstALiveTargetWhileAnOriginIsDown` and `ChannelTest.SetBetweenThePrepareAndTheAcceptOfAnUnfinishedUnpublishKeepsItsTarget`.

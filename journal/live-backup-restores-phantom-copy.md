@@ -29,4 +29,4 @@ A restored, copied or migrated store is not ready until it has read all content 
 
 ## Tests
 
-The case, and `RestoreTest`.
+The case, `RestoreTest` and `RestoredContentTest`.

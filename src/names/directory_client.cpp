@@ -93,6 +93,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   is_waiting_for_answers_ = false;
   confirmed_rows_.reset();
   page_count_ = 0;
+  load_progress_ = 0;
   has_unconfirmed_page_ = false;
   pathless_deadline_ = kNoDeadline;
 }
@@ -157,6 +158,8 @@ Result<> DirectoryClient::accept_reply(const DirectoryReply& reply) {
 void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply) {
   const Result<> result = reply ? accept_reply(*reply)
                                 : make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
+  if (reply && reply->status == DirectoryStatus::kLoading && request_.operation == DirectoryOperation::kList)
+    load_progress_ = std::max(load_progress_, reply->confirmation_count);
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
   // The provisional reply to a repeated request says less than the final reply to the previous one.
   if (!is_final && (result || path.result) && std::exchange(path.has_final_reply, false))

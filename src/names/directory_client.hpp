@@ -53,6 +53,9 @@ class DirectoryClient : public FaceListener {
   /// Returns how many pages of a listing have arrived before the requested one.
   [[nodiscard]] size_t get_page_count() const { return page_count_; }
 
+  /// Rises while a server that cannot list yet loads its catalog.
+  [[nodiscard]] uint16_t get_load_progress() const { return load_progress_; }
+
   /// Returns whether any face has a session, and is not silent.
   [[nodiscard]] bool has_responsive_path() const;
 
@@ -145,6 +148,7 @@ class DirectoryClient : public FaceListener {
   TimePoint wait_start_time_;  ///< Of the running wait for answers, or of the last poll().
   std::optional<std::vector<DirectoryRow>> confirmed_rows_;
   size_t page_count_ = 0;
+  uint16_t load_progress_ = 0;
   bool has_unconfirmed_page_ = false;
 };
 

@@ -55,6 +55,8 @@ struct DirectoryReply {
   uint64_t request_id = 0;
   DirectoryStatus status = DirectoryStatus::kOk;
   Freshness freshness = Freshness::kLastKnown;
+  /// A listing with DirectoryStatus::kLoading has no confirmation, and a number that rises while the server's
+  /// catalog loads.
   uint16_t confirmation_count = 0;
   uint16_t origin_count = 0;  ///< 0 if unknown.
   bool has_next_page = false;

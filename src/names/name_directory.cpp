@@ -30,6 +30,16 @@ bool has_majority(const DirectoryReply& reply) {
   return reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
 }
 
+/// Returns the highest version to which the log of a reachable origin has been copied, scaled to 16 bits.
+uint16_t get_load_progress(const Catalog& catalog, const DistanceVector& routes) {
+  uint64_t version = 0;
+  for (const NodeId origin_id : routes.list_remote_origins()) {
+    if (const LogState* log = catalog.find_log(origin_id)) version = std::max(version, log->version);
+  }
+  return static_cast<uint16_t>(
+      std::min<uint64_t>(version / ((kMaxCatalogEntries / UINT16_MAX) + 1), UINT16_MAX));
+}
+
 }  // namespace
 
 void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
@@ -243,6 +253,8 @@ DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
                              : make_name_reply(open, reports);
   if (reply.status == DirectoryStatus::kUnconfirmed && reports.empty())
     reply.status = routes_->has_reachable_origin() ? DirectoryStatus::kLoading : DirectoryStatus::kNoRoute;
+  if (reply.status == DirectoryStatus::kLoading && open.request.operation == DirectoryOperation::kList)
+    reply.confirmation_count = get_load_progress(*catalog_, *routes_);
   return reply;
 }
 

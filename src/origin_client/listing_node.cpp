@@ -41,6 +41,8 @@ TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint client_deadline = client_->poll(now);
   if (std::exchange(page_count_, client_->get_page_count()) != client_->get_page_count())
     progress_time_ = now;
+  if (std::exchange(load_progress_, client_->get_load_progress()) != client_->get_load_progress())
+    progress_time_ = now;
   progress_time_ = std::min(progress_time_, now);
   const size_t refusal_count = count_refusals();
   if (!result_ && refusal_count > 0 && refusal_count == face_ids_.size()) {

@@ -51,6 +51,7 @@ class ListingNode final : public Node {
   TimePoint start_time_ = kNoDeadline;
   TimePoint progress_time_ = kNoDeadline;
   size_t page_count_ = 0;
+  uint16_t load_progress_ = 0;
   std::optional<Result<std::vector<PublicationInfo>>> result_;
 };
 

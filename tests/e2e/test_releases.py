@@ -343,6 +343,18 @@ def test_channel_change_names_the_switch_that_it_cancels(studio, arguments):
     assert f"cancels the switch of /live to {second.name}" in warning
 
 
+def test_refused_schedule_warns_of_no_cancellation(studio):
+    first, second = studio.publish_two_trees("--embargo")
+    network = studio.network
+    network.start_publish(Content("/game/3", first.path), "--embargo").wait_for_exit()
+    studio.change_name("channel", "set", CHANNEL, second.name, "--at-release")
+    result = run_rankcast("channel", "set", CHANNEL, "/game/3", "--at-release", "--origin",
+                          network.origins[0].address, "--key", network.keys.private_key, "--network-key",
+                          network.keys.network_key, expected_code=2)
+    assert "2 origins must store the switch" in result.stderr and "cancels" not in result.stderr
+    assert list_channel_history(studio)[-1] == (2, second.name, True)
+
+
 def test_estimate_under_embargo_has_the_space_of_the_changed_files(studio):
     """The estimate exceeds the rounded sizes by at most an eighth, and by the preload."""
     def assert_space(expected_bytes):

@@ -1,4 +1,5 @@
 #include "client/channel_state.hpp"
+#include "origin_client/listing_node.hpp"
 #include "tests/origin/release_fixture.hpp"
 
 namespace rankcast::testbed {
@@ -190,6 +191,63 @@ TEST_F(ChannelTest, OnlyAForcedUnpublishCompletesAVoteAgainstALiveTargetWhileAnO
   NameChangeRequest forced_request = make_unpublish_request({"/game/1"}, 3, kTestPrivateKey);
   forced_request.proposer_options.check_channels = [](const auto&... /*arguments*/) { return Result<>{}; };
   EXPECT_THAT(cluster.change_name(forced_request, {0, 1}), is_success());
+}
+
+TEST_F(ChannelTest, SetBetweenThePrepareAndTheAcceptOfAnUnfinishedUnpublishKeepsItsTarget) {
+  const NameChangeRequest set_request = make_set_request("/game/2");
+  NameChangeRequest killed_request = make_unpublish_request({"/game/2"}, 1, kTestPrivateKey);
+  // The first check of the channels runs just before the accept.
+  killed_request.proposer_options.check_channels = [this](const auto&... /*arguments*/) {
+    disconnect_host(command_host, {0, 1});
+    return Result<>{};
+  };
+  kill_after_votes(killed_request, {2});
+
+  bool has_prepared = false;
+  NameChangeRequest request = make_unforced_unpublish_request("/game/2");
+  request.proposer_options.check_channels =
+      [&, check = request.proposer_options.check_channels](const auto&... arguments) {
+        if (!std::exchange(has_prepared, true)) {
+          network.set_packet_filter([this](const SentPacket& packet) {
+            return packet.source != command_host && packet.source != cluster.get_origin(2).host;
+          });
+        }
+        return check(arguments...);
+      };
+  const NameChangeNode& unpublish = start_name_change(request);
+  ASSERT_TRUE(cluster.wait_until([&] { return has_prepared; }));
+  ASSERT_THAT(cluster.change_name(set_request, {0, 1}), is_success());
+  disconnect_host(command_host, {});
+  ASSERT_TRUE(cluster.wait_until([&] { return unpublish.get_result().has_value(); }));
+  EXPECT_THAT(*unpublish.get_result(), has_error(ErrorCode::kConflict, "has a channel"));
+  EXPECT_TRUE(cluster.serves_content({0}, make_content(1000, 2), kChannel));
+}
+
+TEST_F(ChannelTest, ListingWaitsWhileTheCatalogOfARouterLoads) {
+  const RecordSet records = cluster.change_name(make_read_request("/game/1", kTestPrivateKey), {0}).value();
+  for (int index = 0; index < 140; ++index) {
+    ASSERT_THAT(cluster.change_name(make_channel_request(fmt::format("/branch/{}", index), {"/game/1"},
+                                                         records, 1, kTestPrivateKey),
+                                    {0}),
+                is_success());
+  }
+  const HostId router_host = network.add_host();
+  network.add_link(router_host, cluster.get_origin(0).host, make_symmetric_link(100, 1400ms));
+  routers.push_back(cluster.start_router(router_host, {0}, make_trust_store()));
+  network.run_for(4s);
+  const HostId host = network.add_host();
+  network.add_link(host, router_host, make_symmetric_link(100, 4ms));
+  ListingNode listing({.faces = cluster.make_face_options(Role::kClient),
+                       .endpoints = {{network.get_address(router_host), "router"}},
+                       .trust_store = make_trust_store(),
+                       .query = std::string("/game"),
+                       .timeout = 5s});
+  const TimePoint start_time = network.get_time();
+  network.start_node(host, listing);
+  ASSERT_TRUE(cluster.wait_until([&] { return listing.get_result().has_value(); }));
+  EXPECT_THAT(*listing.get_result(), is_success());
+  EXPECT_GT(network.get_time() - start_time, 5s);
+  network.stop_node(host);
 }
 
 TEST_F(ChannelTest, FetchCommitsNoRecordThatAConcurrentFetchHasReplaced) {

@@ -2,6 +2,7 @@
 // files.
 #include <nlohmann/json.hpp>
 
+#include "origin/executor_queues.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -78,6 +79,64 @@ TEST_F(RestoreTest, LoneRestoredHolderServesItsContent) {
   cluster.restart_origin(0);
   EXPECT_TRUE(cluster.serves_content({0}, content));
   EXPECT_EQ(cluster.get_metric(0, "rankcast_origin_replication_backlog"), 0);
+}
+
+/// Holds back the tasks that verify content until resume_scrubbing().
+class ScrubDeferringExecutor final : public Executor {
+ public:
+  explicit ScrubDeferringExecutor(Executor& executor) : executor_(&executor) {}
+
+  void submit_task(size_t queue_index, std::function<void()> work,
+                   std::function<void(TimePoint)> completion) override {
+    if (is_deferring_ && queue_index == kScrubQueue) {
+      tasks_.emplace_back(std::move(work), std::move(completion));
+    } else {
+      executor_->submit_task(queue_index, std::move(work), std::move(completion));
+    }
+  }
+
+  void resume_scrubbing() {
+    is_deferring_ = false;
+    for (const auto& [work, completion] : std::exchange(tasks_, {}))
+      submit_task(kScrubQueue, work, completion);
+  }
+
+ private:
+  Executor* executor_;
+  bool is_deferring_ = true;
+  std::vector<std::pair<std::function<void()>, std::function<void(TimePoint)>>> tasks_;
+};
+
+TEST(RestoredContentTest, IsVerifiedForANameWhoseRecordIsNotDurableYet) {
+  OriginCluster cluster(3);
+  Network& network = cluster.get_network();
+  const Bytes content = make_content(1000);
+  const Manifest manifest = cluster.publish_content(content, {0, 1}, "/old").value();
+  cluster.stop_origin(0);
+  ASSERT_THAT(cluster.publish_content(content, {1, 2}), is_success());
+  ASSERT_THAT(cluster.unpublish_name({"/old"}, {1, 2}), is_success());
+
+  TestOrigin& origin = cluster.get_origin(0);
+  SimulatedFileSystem backup;
+  backup.copy_from(origin.disk);
+  origin.disk.copy_from(backup);
+  cluster.corrupt_file(0, get_payload_path(kStoreDirectory, manifest.content_id), 500);
+  cluster.fail_record_writes(0, ".publication");
+  ScrubDeferringExecutor executor(network.get_executor(origin.host));
+  origin.options.faces = cluster.make_face_options(Role::kOrigin);
+  origin.node = OriginNode::open(origin.options, origin.disk, executor).value();
+  network.start_node(origin.host, *origin.node);
+  network.run_for(500ms);
+  executor.resume_scrubbing();
+  network.run_for(100ms);
+  origin.disk.set_fault_injector({});
+  EXPECT_TRUE(cluster.wait_until([&] {
+    return cluster.get_metric(0, "rankcast_origin_voting") > 0 &&
+           cluster.get_metric(0, "rankcast_origin_replication_backlog") == 0;
+  }));
+  for (const size_t index : {1, 2}) cluster.stop_origin(index);
+  EXPECT_TRUE(cluster.serves_content({0}, content));
+  cluster.stop_origin(0);
 }
 
 }  // namespace
