@@ -1,5 +1,7 @@
 #include "client/channel_state.hpp"
 
+#include <charconv>
+
 #include "base/whole_files.hpp"
 
 namespace rankcast {
@@ -11,10 +13,20 @@ std::string get_file_prefix(const std::string& name) {
   return format_hex(compute_sha256(as_byte_span(name)));
 }
 
+std::string get_signer_prefix(const NameRecord& record) {
+  return fmt::format("{}-{}-", get_file_prefix(record.get_name()), format_hex(record.signer_key.bytes));
+}
+
 /// Each record has its own file, so a process with an older record cannot replace a newer one.
 std::string get_file_name(const NameRecord& record) {
-  return fmt::format("{}-{}-{}", get_file_prefix(record.get_name()), format_hex(record.signer_key.bytes),
-                     record.sequence_number);
+  return fmt::format("{}{}", get_signer_prefix(record), record.sequence_number);
+}
+
+uint64_t parse_sequence_number(std::string_view file_name) {
+  const std::string_view digits = file_name.substr(file_name.rfind('-') + 1);
+  uint64_t sequence_number = 0;
+  std::from_chars(digits.begin(), digits.end(), sequence_number);
+  return sequence_number;
 }
 
 /// It shows which channel has installed a product of state format 1.
@@ -30,7 +42,10 @@ Result<> write_record_file(FileSystem& file_system, const std::filesystem::path&
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(directory));
   const std::filesystem::path path = directory / get_file_name(record);
   // The file of another user is not writable.
-  const bool is_written = read_whole_file(file_system, path) == bytes;
+  const Result<Bytes> stored_bytes = read_whole_file(file_system, path);
+  const bool is_written = stored_bytes == bytes;
+  if (!stored_bytes && stored_bytes.error().file_cause == FileErrorCause::kDamagedData)
+    RANKCAST_RETURN_IF_ERROR(file_system.remove_file(path));
   const auto file = file_system.open_file(path, is_written ? OpenMode::kRead : OpenMode::kReadWriteOrCreate);
   RANKCAST_RETURN_IF_ERROR(file);
   if (!is_written) RANKCAST_RETURN_IF_ERROR((*file)->write_at(0, bytes));
@@ -39,50 +54,86 @@ Result<> write_record_file(FileSystem& file_system, const std::filesystem::path&
   return file_system.sync_directory(directory.parent_path());
 }
 
+struct RecordFiles {
+  std::vector<NameRecord> records;
+  std::vector<std::filesystem::path> damaged_paths;  ///< Their names still have the sequence numbers.
+};
+
+Result<> read_record_files(FileSystem& file_system, const std::filesystem::path& directory,
+                           const std::string& name, RecordFiles& files) {
+  const auto file_names = file_system.list_directory(directory);
+  if (!file_names && (file_names.error().file_cause == FileErrorCause::kTransient ||
+                      file_names.error().file_cause == FileErrorCause::kDamagedData))
+    return tl::unexpected(file_names.error());
+  // Any other cause also fails save_channel_record(), and concerns no other fetch.
+  for (const std::string& file_name : file_names.value_or(std::vector<std::string>())) {
+    if (!file_name.starts_with(get_file_prefix(name))) continue;
+    const std::filesystem::path path = directory / file_name;
+    Bytes bytes(kMaxChannelRecordBytes);
+    const Result<size_t> size_bytes =
+        file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& file) {
+          return file->read_at(0, bytes);
+        });
+    if (!size_bytes && size_bytes.error().file_cause != FileErrorCause::kDamagedData) {
+      const bool is_replaced = file_system.get_link_status(path) == std::nullopt;
+      return is_replaced ? read_record_files(file_system, directory, name, files)
+                         : tl::unexpected(size_bytes.error());
+    }
+    if (size_bytes == size_t{0}) continue;  // Another process has only created it so far.
+    ByteReader reader(ByteSpan(bytes).first(size_bytes.value_or(0)));
+    NameRecord record = read_name_record(reader);
+    if (!reader.is_valid() || !has_valid_signatures(record, RecordStage::kCommitted)) {
+      files.damaged_paths.push_back(path);
+    } else if (std::ranges::count(files.records, record) == 0) {
+      files.records.push_back(std::move(record));
+    }
+  }
+  return {};
+}
+
+Result<RecordFiles> read_all_record_files(FileSystem& file_system,
+                                          std::span<const std::filesystem::path> directories,
+                                          const std::string& name) {
+  RecordFiles files;
+  for (const std::filesystem::path& directory : directories) {
+    const Result<> result = read_record_files(file_system, directory, name, files);
+    // Only the first directory is certainly this user's.
+    if (!result && &directory != directories.data() &&
+        result.error().file_cause == FileErrorCause::kAccessDenied)
+      continue;
+    RANKCAST_RETURN_IF_ERROR(result);
+  }
+  return files;
+}
+
 }  // namespace
 
 Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::string& name) {
-  const auto file_names = file_system.list_directory(directory);
-  if (!file_names && (file_names.error().file_cause == FileErrorCause::kTransient ||
-                      file_names.error().file_cause == FileErrorCause::kDamagedData))
-    return tl::unexpected(file_names.error());
-  std::vector<NameRecord> records;
-  // Any other cause also fails save_channel_record(), and concerns no other fetch.
-  for (const std::string& file_name : file_names.value_or(std::vector<std::string>())) {
-    if (!file_name.starts_with(get_file_prefix(name))) continue;
-    Bytes bytes(kMaxChannelRecordBytes);
-    const Result<size_t> size_bytes =
-        file_system.open_file(directory / file_name, OpenMode::kRead).and_then([&](const auto& file) {
-          return file->read_at(0, bytes);
-        });
-    if (!size_bytes) {
-      const auto status = file_system.get_link_status(directory / file_name);
-      const bool is_replaced = status && !*status;
-      return is_replaced ? load_channel_records(file_system, directory, name)
-                         : tl::unexpected(size_bytes.error());
-    }
-    ByteReader reader(ByteSpan(bytes).first(*size_bytes));
-    if (NameRecord record = read_name_record(reader); reader.is_valid()) records.push_back(std::move(record));
-  }
-  return records;
+  return load_all_channel_records(file_system, {&directory, 1}, name);
 }
 
 Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system,
                                                          std::span<const std::filesystem::path> directories,
                                                          const std::string& name) {
-  std::vector<NameRecord> all_records;
-  for (const std::filesystem::path& directory : directories) {
-    const auto records = load_channel_records(file_system, directory, name);
-    // Only the first directory is certainly this user's.
-    if (!records && &directory != directories.data() &&
-        records.error().file_cause == FileErrorCause::kAccessDenied)
-      continue;
-    RANKCAST_RETURN_IF_ERROR(records);
-    all_records.insert(all_records.end(), records->begin(), records->end());
+  return read_all_record_files(file_system, directories, name).map([](RecordFiles files) {
+    return std::move(files.records);
+  });
+}
+
+Result<std::vector<NameRecord>> load_intact_channel_records(
+    FileSystem& file_system, std::span<const std::filesystem::path> directories, const std::string& name) {
+  auto files = read_all_record_files(file_system, directories, name);
+  RANKCAST_RETURN_IF_ERROR(files);
+  for (const std::filesystem::path& path : files->damaged_paths) {
+    const uint64_t sequence_number = parse_sequence_number(path.filename().string());
+    if (std::ranges::none_of(files->records, [&](const NameRecord& record) {
+          return record.sequence_number >= sequence_number;
+        }))
+      return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
   }
-  return all_records;
+  return std::move(files->records);
 }
 
 std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
@@ -97,14 +148,27 @@ std::optional<ContentReference> load_first_channel_target(FileSystem& file_syste
 
 Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
                              const NameRecord& record) {
-  const auto records = write_record_file(file_system, directory, record).and_then([&] {
-    return load_channel_records(file_system, directory, record.get_name());
+  RecordFiles files;
+  Result<> result = read_record_files(file_system, directory, record.get_name(), files);
+  std::erase_if(files.damaged_paths, [&](const std::filesystem::path& path) {
+    return !path.filename().string().starts_with(get_signer_prefix(record)) ||
+           path.filename() == get_file_name(record);
   });
-  if (!records) {
-    return make_error(ErrorCode::kIo, "cannot save the version of the channel {} (--state-directory): {}",
-                      record.get_name(), records.error().message);
+  for (const std::filesystem::path& path : files.damaged_paths) {
+    if (const uint64_t number = parse_sequence_number(path.filename().string());
+        number > record.sequence_number) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the server has version {} of the channel {}, but this client has seen version {}",
+                        record.sequence_number, record.get_name(), number);
+    }
   }
-  for (const NameRecord& other : *records) {
+  if (result) result = write_record_file(file_system, directory, record);
+  if (!result) {
+    return make_error(ErrorCode::kIo, "cannot save the version of the channel {} (--state-directory): {}",
+                      record.get_name(), result.error().message);
+  }
+  for (const std::filesystem::path& path : files.damaged_paths) std::ignore = file_system.remove_file(path);
+  for (const NameRecord& other : files.records) {
     if (other.signer_key != record.signer_key || other.sequence_number >= record.sequence_number) continue;
     const std::filesystem::path path = directory / get_file_name(other);
     if (file_system.rename_without_replacing(path, get_first_record_path(directory, record.get_name())) !=

@@ -7,7 +7,8 @@
 
 namespace rankcast {
 
-/// Returns the saved records of `name`, unverified. It skips a file that a crash has left incomplete.
+/// Returns the saved records of `name`, whose keys need not be trusted. It skips damaged and unreadable
+/// files.
 Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::string& name);
@@ -17,13 +18,17 @@ Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system
                                                          std::span<const std::filesystem::path> directories,
                                                          const std::string& name);
 
+/// Like load_all_channel_records(), but fails if the newest record is damaged or unreadable.
+Result<std::vector<NameRecord>> load_intact_channel_records(
+    FileSystem& file_system, std::span<const std::filesystem::path> directories, const std::string& name);
+
 /// Returns the target of the first record of `name` that save_channel_record() has replaced.
 std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
                                                           const std::filesystem::path& directory,
                                                           const std::string& name);
 
 /// Makes `record` durable, and removes the earlier records that the same key has signed. Those of other keys
-/// can belong to another network.
+/// can belong to another network. The error is ErrorCode::kUnavailable if a damaged record is newer.
 Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
                              const NameRecord& record);
 

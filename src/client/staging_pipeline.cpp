@@ -129,10 +129,11 @@ Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan e
                                                Bytes& buffer) const {
   const auto has_expected_hash = [&] { return std::ranges::equal(compute_sha256(buffer), expected_hash); };
   File& data_file = staging_->get_data_file();
-  // A write repairs an unreadable block.
   const Result<> result = read_generation(data_file, index, buffer);
   if (!result && result.error().file_cause != FileErrorCause::kDamagedData)
     return tl::unexpected(result.error());
+  // A write that covers only a part of an unreadable block would fail.
+  if (!result) std::ignore = data_file.erase_range(get_offset(index), kGenerationBytes);
   if (result && has_expected_hash()) return true;
   File* output = staging_->get_existing_output();
   if (output == nullptr || !read_generation(*output, index, buffer) || !has_expected_hash()) return false;

@@ -1,6 +1,7 @@
 #include "tree/frame.hpp"
 
 #include <zstd.h>
+#include <zstd_errors.h>
 
 namespace rankcast {
 
@@ -19,9 +20,9 @@ Result<Bytes> decode_frame(Bytes frame, const std::optional<ReleaseKey>& key) {
   const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size_bytes > kMaxFrameBytes) return make_format_error("frame");
   Bytes bytes(size_bytes);
-  if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != size_bytes) {
-    return make_format_error("frame");
-  }
+  const size_t result = ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size());
+  if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) throw std::bad_alloc();
+  if (result != size_bytes) return make_format_error("frame");
   return bytes;
 }
 

@@ -12,6 +12,20 @@ tl::unexpected<Error> make_mixed_versions_error(const std::filesystem::path& out
                     output_path.string(), cause);
 }
 
+/// After the user has removed the output. A sweep displaces the other backups, which can be the user's files.
+void remove_published_backups(FileSystem& file_system, const StagingLocations& locations,
+                              const CommitPlan& plan) {
+  const StagingLocation location = locations.get_state_backup_location();
+  if (file_system.read_link(location.directory)) return;
+  for (const Removal& removal : plan.removals) {
+    const std::filesystem::path path = location.get_path(get_backup_name(removal.path));
+    const std::optional<FileStatus> status = file_system.get_link_status(path).value_or(std::nullopt);
+    if (status && removal.reason != RemovalReason::kDisplaced &&
+        read_entry_content(file_system, path, *status) == removal.content)
+      std::ignore = file_system.remove_file(path);
+  }
+}
+
 }  // namespace
 
 DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& locations,
@@ -396,6 +410,8 @@ Result<RecoveryAction> recover_directory(const StateDirectory& state, StagingLoc
     if (*commit) {
       action = DirectoryCommit(state, locations, (*commit)->index, (*commit)->plan).recover_commit(**phase);
     } else if (!has_unfinished_commit(file_system, state.get_output_path())) {
+      if (const auto stored = log.read_plan(**phase); stored && *stored)
+        remove_published_backups(file_system, locations, (*stored)->plan);
       RANKCAST_RETURN_IF_ERROR(log.remove_plan());
     }
   }

@@ -5,7 +5,7 @@
 #include "update/directory_commit.hpp"
 #include "update/installation.hpp"
 #include "update/preload_store.hpp"
-#include "update/staged_source.hpp"
+#include "update/staged_commit.hpp"
 #include "update/staging_planner.hpp"
 
 namespace rankcast {
@@ -65,9 +65,12 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
     auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
-    RANKCAST_RETURN_IF_ERROR(check_volume_space(
-        *file_system_,
-        count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges).get_volumes()));
+    SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges);
+    if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
+      // With this cause, the caller erases the preload.
+      if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
+      return tl::unexpected(result.error());
+    }
     RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*confined_file_system_, *locations_, files, plan_));
     return staged_ranges;
   }
@@ -177,9 +180,7 @@ class DirectoryInstallation final : public Installation {
   [[nodiscard]] Result<bool> has_output() const {
     const auto status = file_system_->get_status(output_path_);
     RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status && is_dangling_link(*file_system_, output_path_))
-      return make_error(ErrorCode::kIo, "cannot write {}: it is a link whose target is missing",
-                        output_path_.string());
+    RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
     if (!*status || (*status)->is_directory) return status->has_value();
     return make_error(ErrorCode::kIo, "cannot write {}: the release is a directory, but the output is not",
                       output_path_.string());
@@ -201,7 +202,7 @@ class DirectoryInstallation final : public Installation {
     }
     auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
     RANKCAST_RETURN_IF_ERROR(commit);
-    if (!*commit) return drop_staged_version();
+    if (!*commit || is_staged_source_withdrawn(*state_)) return drop_staged_version();
     deferred_commit_ = std::move(*commit);
     deferred_names_ = list_staged_entry_names(deferred_commit_->index.files, deferred_commit_->plan);
     return {};
@@ -212,7 +213,7 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(CommitLog(*file_system_, state_->get_path()).remove_plan());
     deferred_commit_.reset();
     deferred_names_.clear();
-    return {};
+    return remove_unused_staged_source(*state_);
   }
 
   /// An output has one staged version, and only another version of that product may replace it.
@@ -254,12 +255,16 @@ class DirectoryInstallation final : public Installation {
         space.subtract_file(locations_->get_location(plan, entry_plan.location_index).directory,
                             entry.range.size_bytes);
     }
-    // The caller erases the preload if the update then fits only without it.
+    RANKCAST_RETURN_IF_ERROR(check_space_without_preload(space));
+    return drop_staged_version();
+  }
+
+  /// The caller erases the preload if the update fits only without it.
+  Result<> check_space_without_preload(SpaceCounter& space) {
     PreloadStore preload(*file_system_, state_->get_path() / kPreloadDirectoryName);
     preload.open_existing_contents();
     space.subtract_file(state_->get_path(), preload.count_stored_bytes());
-    RANKCAST_RETURN_IF_ERROR(check_volume_space(*file_system_, space.get_volumes()));
-    return drop_staged_version();
+    return check_volume_space(*file_system_, space.get_volumes());
   }
 
   Result<> remove_own_entries() {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/log.hpp"
 #include "update/change_planner.hpp"
 #include "update/chunk_reuse.hpp"
 #include "update/download_costs.hpp"
@@ -27,7 +28,8 @@ void DownloadPlanner::plan_from_index(RangeHandler handler) {
   });
 }
 
-// An update also copies some files that have the right bytes. It reports its own refusals.
+// An update also copies some files that have the right bytes. A refusal is no error here, because the player
+// can remove its cause before the installation.
 void DownloadPlanner::compute_changed_space() {
   const TreeIndex& index = remote_->get_index();
   if (!index.file_hash) {
@@ -37,11 +39,14 @@ void DownloadPlanner::compute_changed_space() {
     };
     if (std::ranges::any_of(index.files.get_entries(), needs_mode_probe)) local_->detect_fixed_modes();
     CommitPlan plan{.root = local_->get_root()};
-    std::ignore = read_installed_products(*file_system_, output_path_,
-                                          {remote_->get_pack().content->name, requested_name_}, index)
-                      .and_then([&](const InstalledProducts& products) {
-                        return plan_changes(*file_system_, *local_, products, plan);
-                      });
+    const Result<> result =
+        read_installed_products(*file_system_, output_path_,
+                                {remote_->get_pack().content->name, requested_name_}, index)
+            .and_then([&](const InstalledProducts& products) {
+              return plan_changes(*file_system_, *local_, products, plan);
+            });
+    if (!result)
+      log_message(LogLevel::kWarning, "the installation would fail now: {}", result.error().message);
   }
   changed_space_ = local_->compute_changed_space();
 }

@@ -3,10 +3,10 @@
 #include "content/layout.hpp"
 #include "update/download_planner.hpp"
 #include "update/format_dispatcher.hpp"
+#include "update/plain_file_estimator.hpp"
 #include "update/preload_reader.hpp"
 #include "update/state_directory.hpp"
 #include "update/tree_output.hpp"
-#include "update/verifying_output.hpp"
 
 namespace rankcast {
 namespace {
@@ -88,12 +88,12 @@ std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Exec
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
 
-  FormatOutputs outputs{make_plain_file_comparer(file_system, executor, path)};
+  FormatOutputs outputs{make_plain_file_estimator(file_system, executor, path, store)};
   outputs.set_updating_tree(
       std::make_shared<TreeEstimator>(file_system, executor, path, std::move(requested_name), store),
       file_system, path);
   return add_preload_reader(make_format_dispatcher(executor, std::move(outputs)), store,
-                            PreloadRole::kEstimate, executor);
+                            PreloadRole::kEstimate, executor, file_system, path);
 }
 
 }  // namespace rankcast

@@ -125,6 +125,7 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   // The installation reports a failure, once the fetch knows that the content is a directory.
   if (auto report = recover_output(file_system, path); report && options.displaced_paths != nullptr)
     *options.displaced_paths = std::move(report->displaced_paths);
+  RANKCAST_RETURN_IF_ERROR(check_output_link(file_system, path));
   const FileStaging staging =
       StagingArea::open(file_system, output_path, options.fetch_id).map([](StagingArea area) {
         return std::make_shared<StagingArea>(std::move(area));
@@ -152,7 +153,7 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   const auto store =
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
 
-  return add_preload_reader(std::move(output), store, PreloadRole::kInstall, executor);
+  return add_preload_reader(std::move(output), store, PreloadRole::kInstall, executor, file_system, path);
 }
 
 }  // namespace rankcast

@@ -24,6 +24,15 @@ Digest compute_slot_checksum(const GenerationKey& key, ByteSpan bytes) {
   return hash.finish_digest();
 }
 
+/// A slot is not aligned, and a write that covers only a part of an unreadable block fails.
+void erase_unreadable_blocks(File& file, uint64_t begin, uint64_t end) {
+  constexpr size_t kBlockBytes = 4096;
+  Bytes block(kBlockBytes);
+  for (uint64_t offset = begin - (begin % kBlockBytes); offset < end; offset += kBlockBytes) {
+    if (!file.read_at(offset, block)) std::ignore = file.erase_range(offset, kBlockBytes);
+  }
+}
+
 }  // namespace
 
 PreloadFile::PreloadFile(std::shared_ptr<File> file, std::shared_ptr<File> table)
@@ -33,7 +42,10 @@ PreloadFile::PreloadFile(std::shared_ptr<File> file, std::shared_ptr<File> table
   const uint64_t max_slot_count =
       (file_->get_status().value_or(FileStatus()).size_bytes / get_slot_offset(1)) + 1;
   Bytes entries(max_slot_count * sizeof(uint32_t));
-  const size_t entry_count = table_->read_at(0, entries).value_or(0) / sizeof(uint32_t);
+  const Result<size_t> table_bytes = table_->read_at(0, entries);
+  if (!table_bytes && table_bytes.error().file_cause == FileErrorCause::kDamagedData)
+    std::ignore = table_->set_size(0);
+  const size_t entry_count = table_bytes.value_or(0) / sizeof(uint32_t);
   for (ByteReader reader(entries); slot_count_ < entry_count; ++slot_count_)
     slots_.try_emplace(reader.read_integer<uint32_t>(), slot_count_);
 }
@@ -77,8 +89,19 @@ Result<> PreloadFile::write_generation(const GenerationKey& key, ByteSpan bytes)
   const Result<uint64_t> slot = allocate_slot(key.index);
   RANKCAST_RETURN_IF_ERROR(slot);
   const uint64_t offset = get_slot_offset(*slot);
-  RANKCAST_RETURN_IF_ERROR(file_->write_at(offset, compute_slot_checksum(key, bytes)));
-  RANKCAST_RETURN_IF_ERROR(file_->write_at(offset + kDigestBytes, bytes));
+  const auto write_slot = [&] {
+    return file_->write_at(offset, compute_slot_checksum(key, bytes)).and_then([&] {
+      return file_->write_at(offset + kDigestBytes, bytes);
+    });
+  };
+  Result<> result = write_slot();
+  if (!result && result.error().file_cause == FileErrorCause::kDamagedData) {
+    // The write of an adjacent slot must not repair a common block between its check and its erasure.
+    const std::scoped_lock lock(mutex_);
+    erase_unreadable_blocks(*file_, offset, offset + kDigestBytes + bytes.size());
+    result = write_slot();
+  }
+  RANKCAST_RETURN_IF_ERROR(result);
   file_->start_writeback(offset, kDigestBytes + bytes.size());
   return {};
 }

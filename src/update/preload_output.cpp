@@ -1,5 +1,6 @@
 #include "update/preload_output.hpp"
 
+#include "client/staging_area.hpp"
 #include "content/name_record.hpp"
 #include "update/download_planner.hpp"
 #include "update/preload_reader.hpp"
@@ -27,6 +28,7 @@ class PreloadOutput final : public FileOutput {
     listener_ = &listener;
     is_reading_ = false;
     progress_ = {.content_hash = manifest->content_hash};
+    next_sync_time_ = now + kStagingSyncInterval;
     tasks_.cancel_tasks(now, [this, manifest = std::move(manifest)](TimePoint /*now*/) {
       is_reading_ = true;
       fetcher_.emplace(tasks_, *listener_);
@@ -48,6 +50,7 @@ class PreloadOutput final : public FileOutput {
     tasks_.run_task(
         static_cast<DiskQueue>(key.index % kFileOutputQueueCount),
         [=, this] { return store_->save_generation(key, generation->get_bytes()); }, deliver);
+    if (now >= next_sync_time_) start_sync();
   }
 
   void commit_content(TimePoint /*now*/) override {
@@ -82,9 +85,20 @@ class PreloadOutput final : public FileOutput {
     result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
   }
 
+  void start_sync() {
+    next_sync_time_ = kNoDeadline;
+    const auto sync_files = [this] {
+      Result<> result = store_->sync_files();
+      return !result && result.error().file_cause == FileErrorCause::kTransient ? Result<>() : result;
+    };
+    tasks_.run_task(DiskQueue::kScanAndCommit, sync_files,
+                    [this](TimePoint now) { next_sync_time_ = now + kStagingSyncInterval; });
+  }
+
   /// Sets `other_product_` if the store has a version that the new one is not meant to replace.
   Result<> open_store() {
     if (!lock_) {
+      RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
       auto lock = StateDirectory::lock_preload(*file_system_, output_path_);
       RANKCAST_RETURN_IF_ERROR(lock);
       lock_ = std::move(*lock);
@@ -98,6 +112,8 @@ class PreloadOutput final : public FileOutput {
                                  get_parent_path(stored.name) == get_parent_path(name) ||
                                  are_numbered_alike(stored.name, name) || stored_channel.empty() ||
                                  stored_channel == requested_name_;
+    if (!previous_preload_ && stored.content_id && stored.content_id != pack_.content->content_id)
+      previous_preload_ = {stored, stored_channel};
     other_product_ = is_same_product ? std::nullopt : std::optional(stored);
     return {};
   }
@@ -124,7 +140,8 @@ class PreloadOutput final : public FileOutput {
 
   void begin_version() {
     tasks_.run_task(
-        DiskQueue::kScanAndCommit, [this] { return store_->begin_version(*pack_.content, requested_name_); },
+        DiskQueue::kScanAndCommit,
+        [this] { return store_->begin_version(get_reference(*pack_.content), requested_name_); },
         [this](TimePoint /*now*/) { plan_download(); });
   }
 
@@ -201,15 +218,20 @@ class PreloadOutput final : public FileOutput {
     const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_;
     progress_.download_bytes = missing_bytes;
     progress_.disk_bytes = sum_required_bytes(installation);
-    const auto free_space = [=, this] {
-      std::set<ContentId> content_ids;
-      for (const auto& [key, pack] : raw_packs_) content_ids.insert(key.first);
-      return store_->remove_unused_contents(content_ids).and_then([&] {
-        return store_->check_free_space(missing_bytes, installation);
-      });
-    };
-    tasks_.run_task(DiskQueue::kScanAndCommit, free_space,
-                    [this](TimePoint /*now*/) { fetch_generations(); });
+    tasks_.run_task(
+        DiskQueue::kScanAndCommit, [=, this] { return free_space(missing_bytes, installation); },
+        [this](TimePoint /*now*/) { fetch_generations(); });
+  }
+
+  /// The previous preload stays if the new one would not fit without it either.
+  Result<> free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation) {
+    std::set<ContentId> content_ids;
+    for (const auto& [key, pack] : raw_packs_) content_ids.insert(key.first);
+    Result<> result =
+        store_->check_free_space(missing_bytes, installation, store_->count_unused_bytes(content_ids));
+    const auto previous = std::exchange(previous_preload_, std::nullopt);
+    if (!result && previous) std::ignore = store_->restore_version(previous->first, previous->second);
+    return result.and_then([&] { return store_->remove_unused_contents(content_ids); });
   }
 
   void fetch_generations() {
@@ -235,6 +257,9 @@ class PreloadOutput final : public FileOutput {
   std::shared_ptr<PreloadStore> store_;
   std::shared_ptr<StateLock> lock_;
   std::optional<ContentReference> other_product_;
+  /// The version and the requested name that begin_version() has replaced, while its contents are complete.
+  std::optional<std::pair<ContentReference, std::string>> previous_preload_;
+  TimePoint next_sync_time_ = kNoDeadline;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;
   std::optional<FrameFetcher> fetcher_;
@@ -259,7 +284,7 @@ std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executo
       std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
   return add_preload_reader(
       std::make_unique<PreloadOutput>(file_system, executor, path, std::move(requested_name), store), store,
-      PreloadRole::kPreload, executor);
+      PreloadRole::kPreload, executor, file_system, path);
 }
 
 }  // namespace rankcast

@@ -8,6 +8,7 @@
 #include "client/disk_tasks.hpp"
 #include "content/layout.hpp"
 #include "content/name_record.hpp"
+#include "update/state_directory.hpp"
 
 namespace rankcast {
 namespace {
@@ -17,8 +18,13 @@ constexpr size_t kMaxPreloadReadCount = 16;
 class PreloadReader final : public FileOutput, private FetchOutputListener {
  public:
   PreloadReader(std::unique_ptr<FileOutput> output, std::shared_ptr<PreloadStore> store, PreloadRole role,
-                Executor& executor)
-      : output_(std::move(output)), store_(std::move(store)), role_(role), tasks_(executor) {}
+                Executor& executor, FileSystem& file_system, std::filesystem::path output_path)
+      : output_(std::move(output)),
+        store_(std::move(store)),
+        role_(role),
+        tasks_(executor),
+        file_system_(&file_system),
+        output_path_(std::move(output_path)) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
@@ -59,8 +65,10 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return output_->get_progress(); }
 
   void remove_unused_staging() override {
-    if (role_ != PreloadRole::kEstimate && is_store_obsolete()) store_->remove_files();
-    output_->remove_unused_staging();
+    if (role_ == PreloadRole::kPreload) output_->remove_unused_staging();  // It releases the lock.
+    if (role_ != PreloadRole::kEstimate && is_store_obsolete())
+      remove_store([this] { return is_store_obsolete(); });
+    if (role_ != PreloadRole::kPreload) output_->remove_unused_staging();
   }
 
  private:
@@ -70,6 +78,16 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     GenerationIndex end = 0;
     bool is_optional = false;
   };
+
+  /// Returns false while a preload runs, or if `should_remove` does under the lock.
+  bool remove_store(const std::function<bool()>& should_remove) {
+    const auto lock = StateDirectory::lock_existing_preload(*file_system_, output_path_);
+    if (!lock) return false;
+    const bool is_removed = should_remove();
+    if (is_removed) store_->remove_files();
+    if (*lock) (*lock)->remove_files();
+    return is_removed;
+  }
 
   /// It reads the store again, because another command can have replaced its version.
   bool is_store_obsolete() {
@@ -142,8 +160,9 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   void handle_output_result(TimePoint now, Result<> result) override {
     cancel_reads();
-    if (!result && is_store_blocking_installation() && !std::exchange(has_made_room_, true)) {
-      store_->remove_files();
+    if (!result && result.error().file_cause == FileErrorCause::kNoSpace &&
+        is_store_blocking_installation() && !std::exchange(has_made_room_, true) &&
+        remove_store([] { return true; })) {
       begin_content(now, manifest_, *listener_);
       return;
     }
@@ -204,6 +223,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   std::shared_ptr<PreloadStore> store_;
   PreloadRole role_;
   TaskScope tasks_;
+  FileSystem* file_system_;
+  std::filesystem::path output_path_;
   FetchOutputListener* listener_ = nullptr;
   std::shared_ptr<const Manifest> manifest_;
   std::deque<PendingRange> pending_ranges_;
@@ -220,8 +241,10 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
 std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output,
                                                std::shared_ptr<PreloadStore> store, PreloadRole role,
-                                               Executor& executor) {
-  return std::make_unique<PreloadReader>(std::move(output), std::move(store), role, executor);
+                                               Executor& executor, FileSystem& file_system,
+                                               const std::filesystem::path& output_path) {
+  return std::make_unique<PreloadReader>(std::move(output), std::move(store), role, executor, file_system,
+                                         output_path);
 }
 
 }  // namespace rankcast

@@ -80,9 +80,9 @@ Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
   return {};
 }
 
-Result<> PreloadStore::begin_version(const Manifest& version, const std::string& requested_name) {
+Result<> PreloadStore::begin_version(const ContentReference& version, const std::string& requested_name) {
   const std::scoped_lock lock(mutex_);
-  version_ = get_reference(version);
+  version_ = version;
   files_.clear();
   earlier_ids_.clear();
   saved_ids_.clear();
@@ -95,22 +95,51 @@ Result<> PreloadStore::begin_version(const Manifest& version, const std::string&
     RANKCAST_RETURN_IF_ERROR(open_for_writing(*content_id));
     earlier_ids_.insert(*content_id);
   }
-  RANKCAST_RETURN_IF_ERROR(open_for_writing(version.content_id));
+  RANKCAST_RETURN_IF_ERROR(open_for_writing(*version.content_id));
   RANKCAST_RETURN_IF_ERROR(
       replace_whole_file(*file_system_, directory_ / kRequestedNameFileName, as_byte_span(requested_name)));
   return replace_whole_file(*file_system_, directory_ / kNameFileName, as_byte_span(to_string(version_)));
 }
 
+Result<> PreloadStore::restore_version(const ContentReference& version, const std::string& requested_name) {
+  {
+    const std::scoped_lock lock(mutex_);
+    saved_ids_.insert(*version_.content_id);
+    for (const ContentId& content_id : saved_ids_) {
+      if (!earlier_ids_.contains(content_id)) RANKCAST_RETURN_IF_ERROR(remove_content(content_id));
+    }
+  }
+  return begin_version(version, requested_name);
+}
+
+Result<> PreloadStore::remove_content(const ContentId& content_id) {
+  files_.erase(content_id);
+  RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_path(content_id)));
+  return file_system_->remove_file(get_table_path(content_id));
+}
+
+std::vector<ContentId> PreloadStore::list_unused_contents(const std::set<ContentId>& content_ids) const {
+  std::vector<ContentId> unused_ids;
+  std::ranges::copy_if(earlier_ids_, std::back_inserter(unused_ids), [&](const ContentId& content_id) {
+    return files_.contains(content_id) && !content_ids.contains(content_id) &&
+           !saved_ids_.contains(content_id) && content_id != version_.content_id;
+  });
+  return unused_ids;
+}
+
+uint64_t PreloadStore::count_unused_bytes(const std::set<ContentId>& content_ids) const {
+  const bool counts_holes = may_allocate_holes();
+  uint64_t unused_bytes = 0;
+  const std::scoped_lock lock(mutex_);
+  for (const ContentId& content_id : list_unused_contents(content_ids))
+    unused_bytes += files_.at(content_id)->count_stored_bytes(counts_holes);
+  return unused_bytes;
+}
+
 Result<> PreloadStore::remove_unused_contents(const std::set<ContentId>& content_ids) {
   const std::scoped_lock lock(mutex_);
-  for (const ContentId& content_id : earlier_ids_) {
-    if (content_ids.contains(content_id) || saved_ids_.contains(content_id) ||
-        content_id == version_.content_id)
-      continue;
-    files_.erase(content_id);
-    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_path(content_id)));
-    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(get_table_path(content_id)));
-  }
+  for (const ContentId& content_id : list_unused_contents(content_ids))
+    RANKCAST_RETURN_IF_ERROR(remove_content(content_id));
   return {};
 }
 
@@ -124,8 +153,8 @@ ContentReference PreloadStore::get_version() const {
   return version_;
 }
 
-Result<> PreloadStore::check_free_space(uint64_t missing_bytes,
-                                        std::span<const VolumeSpace> installation) const {
+Result<> PreloadStore::check_free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation,
+                                        uint64_t removable_bytes) const {
   const uint64_t device =
       file_system_->get_status(directory_).value_or(std::nullopt).value_or(FileStatus()).file_id.first;
   uint64_t installation_bytes = 0;
@@ -137,11 +166,11 @@ Result<> PreloadStore::check_free_space(uint64_t missing_bytes,
     }
   }
   const std::optional<uint64_t> free_bytes = file_system_->get_free_space(directory_);
-  if (!free_bytes || missing_bytes + installation_bytes <= *free_bytes) return {};
+  if (!free_bytes || missing_bytes + installation_bytes <= *free_bytes + removable_bytes) return {};
   return make_error(
       ErrorCode::kIo,
       "the preload needs {} bytes in {} and its installation at least {} more, but only {} are free",
-      missing_bytes, directory_.string(), installation_bytes, *free_bytes);
+      missing_bytes, directory_.string(), installation_bytes, *free_bytes + removable_bytes);
 }
 
 bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {

@@ -24,13 +24,20 @@ class PreloadStore {
 
   /// Makes `version` the preloaded one. The contents of an earlier preload stay until
   /// remove_unused_contents(). `requested_name` is its channel, if it has one.
-  Result<> begin_version(const Manifest& version, const std::string& requested_name);
+  Result<> begin_version(const ContentReference& version, const std::string& requested_name);
+
+  /// Removes the contents that are new since begin_version(), and makes the earlier `version` the preloaded
+  /// one again.
+  Result<> restore_version(const ContentReference& version, const std::string& requested_name);
 
   /// Returns the `requested_name` of the last begin_version(), or an empty string.
   [[nodiscard]] std::string read_requested_name() const;
 
   /// Keeps `content_ids`, and each content that has been saved to since begin_version().
   Result<> remove_unused_contents(const std::set<ContentId>& content_ids);
+
+  /// Returns the space that remove_unused_contents() would free.
+  [[nodiscard]] uint64_t count_unused_bytes(const std::set<ContentId>& content_ids) const;
 
   /// Returns whether the content had a file at open_existing_contents() or at begin_version().
   [[nodiscard]] bool has_earlier_content(const ContentId& content_id) const;
@@ -39,8 +46,9 @@ class PreloadStore {
   [[nodiscard]] ContentReference get_version() const;
 
   /// Fails unless the disks can hold `missing_bytes` more of the preload, and then `installation`.
-  [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes,
-                                          std::span<const VolumeSpace> installation) const;
+  /// `removable_bytes` count as free.
+  [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation,
+                                          uint64_t removable_bytes) const;
 
   /// Returns whether `required_bytes` are not free, but can be without the store.
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
@@ -70,7 +78,9 @@ class PreloadStore {
   /// The formats of Windows may lack sparse files.
   [[nodiscard]] bool may_allocate_holes() const;
 
-  // The next three need the lock.
+  // The next five need the lock.
+  Result<> remove_content(const ContentId& content_id);
+  [[nodiscard]] std::vector<ContentId> list_unused_contents(const std::set<ContentId>& content_ids) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;
   [[nodiscard]] std::filesystem::path get_path(const ContentId& content_id) const;
   Result<> open_for_writing(const ContentId& content_id);

@@ -84,6 +84,14 @@ Result<> remove_staging_records(const StateDirectory& state) {
   return remove_staged_source(state);
 }
 
+Result<> remove_unused_staged_source(const StateDirectory& state) {
+  const auto record = state.get_file_system().get_link_status(state.get_path() / kStagedFileRecordName);
+  RANKCAST_RETURN_IF_ERROR(record);
+  return *record || !has_staged_source(state.get_file_system(), state.get_output_path())
+             ? Result<>()
+             : remove_staged_source(state);
+}
+
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
                                                       const std::filesystem::path& output_path,
                                                       uint64_t fetch_id) {

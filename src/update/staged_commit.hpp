@@ -16,6 +16,9 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
 /// Durably removes what record_staged_file() and record_staged_source() have recorded.
 Result<> remove_staging_records(const StateDirectory& state);
 
+/// Follows the removal of a directory's staged plan. It keeps the source of a staged single file.
+Result<> remove_unused_staged_source(const StateDirectory& state);
+
 /// Hashes the staged files again, and commits them. Returns the displaced paths. The error is
 /// ErrorCode::kNotFound if nothing is staged, or see check_staged_source(). For `fetch_id`, see
 /// StagingArea::open().

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::string_view kStagedSourceName = "staged-source";
 
+/// The hash of the fields of a withdrawn source follows it, so the file never applies to a later source.
+constexpr std::string_view kWithdrawalPrefix = "staged-withdrawn-";
+
 /// It starts the last field, which earlier releases take for a channel record that matches none.
 constexpr std::string_view kSequenceNumberPrefix = "sequence ";
 
@@ -47,6 +50,22 @@ std::vector<std::filesystem::path> list_source_directories(const StateDirectory&
   return directories;
 }
 
+std::filesystem::path get_withdrawal_path(const std::filesystem::path& state_path,
+                                          const std::vector<std::string>& fields) {
+  std::string text;
+  for (const std::string& field : fields) text.append(field).push_back('\0');
+  return state_path / (std::string(kWithdrawalPrefix) + format_hex(compute_sha256(as_byte_span(text))));
+}
+
+Result<> remove_withdrawal_files(FileSystem& file_system, const std::filesystem::path& state_path) {
+  for (const std::string& name :
+       file_system.list_directory(state_path).value_or(std::vector<std::string>())) {
+    if (name.starts_with(kWithdrawalPrefix))
+      RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state_path / name));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
@@ -68,13 +87,13 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
       fields.push_back(format_record_field(record, true));
   }
   fields.push_back(fmt::format("{}{}", kSequenceNumberPrefix, source.sequence_number));
-  return write_state_file(file_system,
-                          StateDirectory::find_path(file_system, output_path) / kStagedSourceName,
-                          [&](const BlockHandler& handle_block) {
-                            BlockWriter blocks(handle_block);
-                            write_string_list(blocks, fields);
-                            blocks.flush_block();
-                          });
+  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(remove_withdrawal_files(file_system, state_path));
+  return write_state_file(file_system, state_path / kStagedSourceName, [&](const BlockHandler& handle_block) {
+    BlockWriter blocks(handle_block);
+    write_string_list(blocks, fields);
+    blocks.flush_block();
+  });
 }
 
 bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path) {
@@ -100,6 +119,17 @@ uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesys
   return sequence_number;
 }
 
+std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
+                                                          const std::filesystem::path& state_path) {
+  const std::vector<std::string> fields = read_source_fields(file_system, state_path);
+  return fields.empty() ? std::nullopt : std::optional(get_withdrawal_path(state_path, fields));
+}
+
+bool is_staged_source_withdrawn(const StateDirectory& state) {
+  const auto path = find_withdrawal_path(state.get_file_system(), state.get_path());
+  return path && state.get_file_system().get_link_status(*path).value_or(std::nullopt);
+}
+
 Result<> check_staged_source(const StateDirectory& state) {
   const std::vector<std::string> fields = read_source_fields(state.get_file_system(), state.get_path());
   if (fields.empty()) {
@@ -108,7 +138,15 @@ Result<> check_staged_source(const StateDirectory& state) {
     if (!has_staged_source(state.get_file_system(), state.get_output_path())) return {};
     return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
   }
-  const auto records = load_all_channel_records(
+  const auto withdrawal =
+      state.get_file_system().get_link_status(get_withdrawal_path(state.get_path(), fields));
+  RANKCAST_RETURN_IF_ERROR(withdrawal);
+  if (*withdrawal) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} is no longer staged for {}, because it is withdrawn or replaced",
+                      fields[kVersionField], state.get_output_path().string());
+  }
+  const auto records = load_intact_channel_records(
       state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
       fields[kRequestedNameField]);
   RANKCAST_RETURN_IF_ERROR(records);
@@ -126,7 +164,8 @@ Result<> check_staged_source(const StateDirectory& state) {
 }
 
 Result<> remove_staged_source(const StateDirectory& state) {
-  return state.get_file_system().remove_file(state.get_path() / kStagedSourceName);
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedSourceName));
+  return remove_withdrawal_files(state.get_file_system(), state.get_path());
 }
 
 }  // namespace rankcast

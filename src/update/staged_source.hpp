@@ -36,7 +36,14 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
 /// Returns 0 if no version is staged, or if an earlier release has staged it.
 uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path);
 
-/// Fails with ErrorCode::kNotFound if the console has since saved a record that moves the channel elsewhere.
+/// Returns the path of the empty file that marks the current source as withdrawn, if there is a source. A
+/// command that lacks the lock can create it.
+std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
+                                                          const std::filesystem::path& state_path);
+bool is_staged_source_withdrawn(const StateDirectory& state);
+
+/// Fails with ErrorCode::kNotFound if the source is marked as withdrawn, or if the console has since saved a
+/// record that moves the channel elsewhere.
 Result<> check_staged_source(const StateDirectory& state);
 Result<> remove_staged_source(const StateDirectory& state);
 

@@ -32,10 +32,17 @@ Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) 
   // The recovery can need its space.
   if (scope == RemovalScope::kStagedVersionAndPreload)
     RANKCAST_RETURN_IF_ERROR(remove_preload(file_system, state.get_path()));
-  RANKCAST_RETURN_IF_ERROR(recover_directory(state, locations));
-  RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
+  const CommitLog log(file_system, state.get_path());
+  const Result<RecoveryAction> action = recover_directory(state, locations);
+  // Without an unfinished log, no recovery needs the staged files of an output that only a fetch can repair.
+  if (!action && (action.error().code != ErrorCode::kConflict ||
+                  log.find_phase().value_or(CommitPhase::kRemoving) > CommitPhase::kStaged))
+    return tl::unexpected(action.error());
+  RANKCAST_RETURN_IF_ERROR(log.remove_plan());
   RANKCAST_RETURN_IF_ERROR(remove_staging_records(state));
-  return scope == RemovalScope::kStagingRecords ? Result<>() : locations.remove_all_entries();
+  if (scope != RemovalScope::kStagingRecords) RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
+  if (scope == RemovalScope::kStagedVersionAndPreload) RANKCAST_RETURN_IF_ERROR(action);
+  return {};
 }
 
 Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::path& output_path,
@@ -58,15 +65,10 @@ Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::p
   return result;
 }
 
-/// Returns nullptr if the output has no preload, or if the disk is too full for the file of the lock.
-Result<std::shared_ptr<StateLock>> lock_existing_preload(FileSystem& file_system,
-                                                         const std::filesystem::path& output_path) {
-  if (!file_system.get_link_status(StateDirectory::get_preload_directory(file_system, output_path))
-           .value_or(std::nullopt))
-    return nullptr;
-  auto lock = StateDirectory::lock_preload(file_system, output_path);
-  if (!lock && lock.error().file_cause == FileErrorCause::kNoSpace) return nullptr;
-  return lock;
+void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path) {
+  if (file_system.get_link_status(path).value_or(std::nullopt)) return;
+  if (file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {}))
+    std::ignore = file_system.sync_directory(path.parent_path());
 }
 
 }  // namespace
@@ -75,15 +77,19 @@ Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::pa
                               uint64_t fetch_id, RemovalScope scope) {
   const auto preload_lock = scope != RemovalScope::kStagedVersionAndPreload
                                 ? nullptr
-                                : lock_existing_preload(file_system, output_path);
+                                : StateDirectory::lock_existing_preload(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(preload_lock);
   const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  const auto withdrawal_path = scope == RemovalScope::kStagedVersionAndPreload
+                                   ? std::nullopt
+                                   : find_withdrawal_path(file_system, state_path);
   Result<> result;
   if (scope != RemovalScope::kStagingRecords) result = remove_staged_file(file_system, output_path, fetch_id);
   result = result.and_then([&] {
     return clear_state_directory(file_system, output_path, state_path, scope, preload_lock->get());
   });
   if (*preload_lock) (*preload_lock)->remove_files();
+  if (!result && withdrawal_path) create_withdrawal_file(file_system, *withdrawal_path);
   if (!result || state_path.parent_path() != output_path) return result;
   // The state directory has moved into the output. The former one need not be writable.
   std::ignore = clear_state_directory(file_system, output_path,

@@ -19,6 +19,10 @@ Result<> create_state_directory(FileSystem& file_system, const std::filesystem::
   return {};
 }
 
+bool has_directory(FileSystem& file_system, const std::filesystem::path& path) {
+  return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus()).is_directory;
+}
+
 }  // namespace
 
 Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path) {
@@ -39,17 +43,24 @@ bool is_dangling_link(FileSystem& file_system, const std::filesystem::path& path
          !file_system.get_status(path).value_or(std::nullopt);
 }
 
+Result<> check_output_link(FileSystem& file_system, const std::filesystem::path& output_path) {
+  if (!is_dangling_link(file_system, output_path)) return {};
+  return make_error(ErrorCode::kIo, "cannot write {}: it is a link whose target is missing",
+                    output_path.string());
+}
+
 std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
                                                 const std::filesystem::path& output_path) {
-  const auto is_directory = [&](const std::filesystem::path& path) {
-    return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus()).is_directory;
-  };
   std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
-  if (!is_directory(output_path)) return outer_path;
-  const bool is_outer_usable = !file_system.is_mount_point(output_path) &&
-                               file_system.is_directory_writable(output_path.parent_path());
-  return is_outer_usable && !is_directory(inner_path) ? outer_path : inner_path;
+  if (!has_directory(file_system, output_path)) return outer_path;
+  // An existing directory can have a commit log or a staged version, also if the parent has become read-only.
+  const bool is_outer_usable =
+      !file_system.is_mount_point(output_path) &&
+      (file_system.is_directory_writable(output_path.parent_path()) ||
+       (file_system.get_link_status(outer_path).value_or(std::nullopt).value_or(FileStatus()).is_directory &&
+        file_system.is_directory_writable(outer_path)));
+  return is_outer_usable && !has_directory(file_system, inner_path) ? outer_path : inner_path;
 }
 
 Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
@@ -73,6 +84,15 @@ Result<std::shared_ptr<StateLock>> StateDirectory::lock_preload(FileSystem& file
   return StateLock::acquire(file_system, path / kPreloadLockName, output_path);
 }
 
+Result<std::shared_ptr<StateLock>> StateDirectory::lock_existing_preload(
+    FileSystem& file_system, const std::filesystem::path& output_path) {
+  if (!file_system.get_link_status(get_preload_directory(file_system, output_path)).value_or(std::nullopt))
+    return nullptr;
+  auto lock = lock_preload(file_system, output_path);
+  if (!lock && lock.error().file_cause == FileErrorCause::kNoSpace) return nullptr;
+  return lock;
+}
+
 std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,
                                                             const std::filesystem::path& output_path) {
   return find_path(file_system, output_path) / kPreloadDirectoryName;
@@ -84,7 +104,9 @@ std::vector<std::filesystem::path> StateDirectory::list_channel_directories(
   // All outputs of a parent directory share the first, unless another user has created it.
   std::vector paths{output_path.parent_path() / name, make_staging_path(output_path, name),
                     output_path / name};
-  if (find_path(file_system, output_path).parent_path() == output_path) {
+  if (find_path(file_system, output_path).parent_path() == output_path ||
+      (has_directory(file_system, output_path) &&
+       !file_system.is_directory_writable(output_path.parent_path()))) {
     std::swap(paths[0], paths[2]);
   } else if (file_system.get_status(paths[0]).value_or(std::nullopt) &&
              !file_system.is_directory_writable(paths[0])) {

@@ -20,6 +20,9 @@ Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path
 /// Returns whether `path` is a link whose target is missing, as it is while its disk is not mounted.
 bool is_dangling_link(FileSystem& file_system, const std::filesystem::path& path);
 
+/// Refuses a dangling link, because the state directory and the staged files belong beside its target.
+Result<> check_output_link(FileSystem& file_system, const std::filesystem::path& output_path);
+
 class StateDirectory {
  public:
   /// Creates and locks the directory.
@@ -33,7 +36,13 @@ class StateDirectory {
   static Result<std::shared_ptr<StateLock>> lock_preload(FileSystem& file_system,
                                                          const std::filesystem::path& output_path);
 
-  /// If the output is a mount point or its parent is not writable, the directory is OUTPUT/.rankcast.
+  /// Like lock_preload(), for the removal of a preload. Returns nullptr if the output has none, or if the
+  /// disk is too full for the file of the lock.
+  static Result<std::shared_ptr<StateLock>> lock_existing_preload(FileSystem& file_system,
+                                                                  const std::filesystem::path& output_path);
+
+  /// The directory is OUTPUT/.rankcast if the output is a mount point, or if the process can neither create
+  /// nor write OUTPUT.rankcast.
   static std::filesystem::path find_path(FileSystem& file_system, const std::filesystem::path& output_path);
 
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }

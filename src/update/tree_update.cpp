@@ -56,6 +56,10 @@ void TreeUpdate::scan_staging() {
       const TreeEntry& entry = remote_->get_index().get_path_entry(path_index);
       if (const Result<ByteSpan> bytes = reader.read_range(entry, range)) {
         staged_.adopt_piece(entry.first_piece_index + (range.offset / kPieceBytes), *bytes);
+      } else if (bytes.error().file_cause == FileErrorCause::kDamagedData) {
+        // A write that covers only a part of an unreadable block would fail.
+        if (const auto file = installation_->open_staged_file(entry))
+          std::ignore = (*file)->erase_range(range.offset, kPieceBytes);
       }
     }
     return Result<>();

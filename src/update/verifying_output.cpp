@@ -121,8 +121,8 @@ class PlainFileVerifier final : public FetchOutput {
   }
 
   void finish_comparison(TimePoint now, bool is_equal) {
-    if (target_.report != nullptr) *target_.report = {};
-    if (!is_equal && target_.report != nullptr)
+    *target_.report = {};
+    if (!is_equal)
       target_.report->damaged_entries = {
           {target_.path.filename().string(), describe_damage(EntryType::kFile, local_)}};
     listener_->handle_output_progress(now, is_equal ? manifest_->size_bytes : 0);
@@ -143,11 +143,6 @@ std::string VerificationReport::describe_differences() const {
   std::string text = is_update_in_progress ? "\n  update in progress" : "";
   for (const auto& [path, reason] : damaged_entries) text += fmt::format("\n  {}: {}", reason, path);
   return text;
-}
-
-std::shared_ptr<FetchOutput> make_plain_file_comparer(FileSystem& file_system, Executor& executor,
-                                                      const std::filesystem::path& path) {
-  return std::make_shared<PlainFileVerifier>(executor, VerificationTarget{&file_system, path, nullptr});
 }
 
 std::unique_ptr<FileOutput> make_verifying_output(FileSystem& file_system, Executor& executor,

@@ -21,10 +21,6 @@ struct VerificationReport {
   [[nodiscard]] std::string describe_differences() const;
 };
 
-/// Compares a plain file, and reports it as resumed if it is equal.
-std::shared_ptr<FetchOutput> make_plain_file_comparer(FileSystem& file_system, Executor& executor,
-                                                      const std::filesystem::path& path);
-
 /// A difference is not an error of the fetch. `report` is valid once the fetch has succeeded.
 std::unique_ptr<FileOutput> make_verifying_output(FileSystem& file_system, Executor& executor,
                                                   const std::filesystem::path& path,
