@@ -20,3 +20,6 @@ each kill, so it was not adopted. Copying the staged bytes into a file from `O_E
 **Not fixed.** The window is the time between two system calls. ntfs-3g has hard links, and is not affected.
 
 **Tests.** The case, which is expected to fail.
+
+**Also rejected, without a run.** Renaming the parent directory to a private name for the two calls would make the user's creation fail instead of losing it. A process
+whose working directory it is could still create the file, and the parent is often the output itself.

@@ -1,15 +1,16 @@
-# Open: a lookup accepts the answer of an isolated router
+# A lookup accepted the answer of an isolated router
 
 Case `isolated_restart_during_scan_skips_rollback_delta`, found by an independent model tester (review of the fixes).
 
-**Symptom.** If the first router of a path restarts without its uplink while a console scans its files, a rollback downloads 61 MB instead of 66 kB.
-The bytes are right.
+**Symptom.** If the first router of a path restarted without its uplink while a console scanned its files, a rollback downloaded 62 MB instead of 72 kB.
+The bytes were right.
 
-**Cause.** The router responds, so the path does not fail over, and its empty answer ends the lookup of the delta.
+**Cause.** The router responds, so the path did not fail over, and its empty answer ended the lookup of the delta.
 
-**Fix.** Open. Waiting for other routers after an unconfirmed answer would delay each lookup by up to 5 s in an outage of the origins, and an update
-can need several.
+**Fix.** If every answer says that its router has no route to an origin, the fetch opens all routers and backup paths, and repeats the lookup. If that finds only
+such routers too, later lookups are not repeated until one has another answer. Waiting after each unconfirmed answer was rejected: it would delay every
+lookup by up to 5 s in an outage of the origins, and an update can need several.
 
-**Cost.** None.
+**Cost.** In an outage of the origins, one lookup of a fetch is repeated, and waits up to 2 s for a router that does not respond.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case, and `InterruptedFetchTest.LookupAsksTheNextRouterAfterAnIsolatedOne`.

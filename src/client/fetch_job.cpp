@@ -133,9 +133,20 @@ void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>
 }
 
 void FetchJob::look_up_name(const std::string& name, const RecordHandler& handler) {
-  lookup_->look_up_name(name, [this, handler](TimePoint now, const RecordPointer& record) {
+  const auto finish_lookup = [this, handler](TimePoint now, const RecordPointer& record) {
+    are_all_routers_isolated_ = !record && lookup_->has_only_isolated_routers();
     resolver_->restart_request();
     handler(now, record);
+  };
+  lookup_->look_up_name(name, [this, name, finish_lookup](TimePoint now, const RecordPointer& record) {
+    if (record || !lookup_->has_only_isolated_routers() || are_all_routers_isolated_) {
+      finish_lookup(now, record);
+      return;
+    }
+    // An alternate router or a backup path may reach the origins. In an outage, only one lookup pays for
+    // this.
+    paths_->open_all_routers(now);
+    lookup_->look_up_name(name, finish_lookup, true);
   });
 }
 

@@ -108,7 +108,8 @@ class FetchJob final : private FetchOutputListener {
   TimePoint last_progress_time_;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
   bool has_probed_routers_ = false;
-  bool is_preloading_ = false;  ///< A commit under embargo does not end the fetch.
+  bool are_all_routers_isolated_ = false;  ///< At the last lookup.
+  bool is_preloading_ = false;             ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
   bool was_paused_ = false;
   bool was_suspended_ = false;  ///< Since the last request for the name.

@@ -13,7 +13,8 @@ constexpr Duration kRepeatedLookupTimeout = 1s;
 
 }  // namespace
 
-void NameLookup::look_up_name(const std::string& name, RecordHandler handler) {
+void NameLookup::look_up_name(const std::string& name, RecordHandler handler, bool waits_for_sessions) {
+  waits_for_sessions_ = waits_for_sessions;
   start_request({.operation = DirectoryOperation::kResolve, .reference = {name}});
   handler_ = std::move(handler);
   record_ = nullptr;
@@ -36,6 +37,16 @@ void NameLookup::restart_lookup() {
   end_time_ = kNoDeadline;
 }
 
+bool NameLookup::has_only_isolated_routers() const {
+  bool has_reply = false;
+  for (const auto& [face_id, path] : get_paths()) {
+    if (!path.has_final_reply) continue;
+    if (!path.reply || path.reply->status != DirectoryStatus::kNoRoute) return false;
+    has_reply = true;
+  }
+  return has_reply;
+}
+
 Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
   const std::string& name = get_request().reference.name;
   for (const auto& [record, holders] : reply.rows) {
@@ -50,13 +61,16 @@ Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
 
 TimePoint NameLookup::report_result(TimePoint now) {
   end_time_ = std::min(end_time_, now + (has_timed_out_ ? kRepeatedLookupTimeout : kLookupTimeout));
+  const TimePoint session_deadline = waits_for_sessions_ ? get_answer_deadline() : now;
   const bool has_answer =
-      have_connected_paths_answered() || (record_ && record_->get_manifest() != nullptr) ||
+      (have_connected_paths_answered() && now >= session_deadline) ||
+      (record_ && record_->get_manifest() != nullptr) ||
       std::ranges::any_of(get_paths(), [](const auto& item) {
         const Path& path = item.second;
         return path.has_final_reply && (path.result || path.result.error().code != ErrorCode::kUnavailable);
       });
-  if (!has_answer && now < end_time_) return end_time_;
+  if (!has_answer && now < end_time_)
+    return now < session_deadline ? std::min(session_deadline, end_time_) : end_time_;
   has_timed_out_ |= !has_answer;
   end_request();
   std::exchange(handler_, nullptr)(now, RecordPointer(record_));

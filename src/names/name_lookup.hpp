@@ -15,8 +15,11 @@ class NameLookup final : public DirectoryClient {
   explicit NameLookup(FaceTable& faces) : DirectoryClient(faces, {}, kFirstRequestId) {}
 
   /// Ends at the first manifest, at the first definite reply, when all connected paths have answered, or
-  /// after a few seconds.
-  void look_up_name(const std::string& name, RecordHandler handler);
+  /// after a few seconds. With `waits_for_sessions`, the paths that are still connecting count too.
+  void look_up_name(const std::string& name, RecordHandler handler, bool waits_for_sessions = false);
+
+  /// Returns whether each answer to the last lookup has come from a router without a route to an origin.
+  [[nodiscard]] bool has_only_isolated_routers() const;
   void cancel_lookup();
 
   /// Asks every path again, with a new timeout.
@@ -36,6 +39,7 @@ class NameLookup final : public DirectoryClient {
   RecordHandler handler_;
   RecordPointer record_;
   TimePoint end_time_ = kNoDeadline;
+  bool waits_for_sessions_ = false;
   bool has_timed_out_ = false;
   bool is_timeout_extended_ = false;
 };

@@ -133,6 +133,21 @@ TEST_F(InterruptedFetchTest, LookupFailsOverToTheNextRouter) {
   EXPECT_NE(*record, nullptr);
 }
 
+TEST_F(InterruptedFetchTest, LookupAsksTheNextRouterAfterAnIsolatedOne) {
+  const LinkId first_link = network.add_link(host, add_router({2}), make_symmetric_link(50, 20ms));
+  path.routers.insert(path.routers.begin(), network.get_uplink_path(first_link));
+  network.run_for(2s);
+  start_published_fetch();
+  cluster.stop_origin(2);
+  network.run_for(30s);
+  ASSERT_THAT(cluster.publish_content(make_content(1000, 2), {0, 1}, "/game/later"), is_success());
+  std::optional<RecordPointer> record;
+  output.listener->look_up_name("/game/later",
+                                [&](TimePoint /*now*/, const RecordPointer& result) { record = result; });
+  ASSERT_TRUE(cluster.wait_until([&] { return record.has_value(); }, 3s));
+  EXPECT_NE(*record, nullptr);
+}
+
 TEST_F(InterruptedFetchTest, CancellationDuringTheCommitOfAPreloadEndsItsWait) {
   start_preload_commit();
   fetch->cancel_fetch();

@@ -30,5 +30,5 @@ trees.set_channel("stable", "3")
 fetch = trees.fetch_tree("stable", output, prefix=USER_PREFIX)
 report_result(
     not wrong_paths and not list_wrong_files(output, versions["3"]),
-    f"expected exit 0 of commit and of a later fetch, got {commit.format_outcome()} and {fetch.format_outcome()}",
+    f"expected exit 0 of commit and fetch, got {commit.format_outcome()} and {fetch.format_outcome()}",
 )
