@@ -1,4 +1,6 @@
 // The Platform of Linux.
+#include <dlfcn.h>
+#include <link.h>
 #include <net/if.h>
 #include <netdb.h>
 #include <pthread.h>
@@ -12,6 +14,16 @@
 
 namespace rankcast {
 namespace {
+
+/// Keeps a plug-in that links librankcast.a loaded after dlclose(): the thread of a DNS lookup can outlive
+/// its fetch, and OpenSSL runs a destructor at the exit of each thread that has used it.
+[[gnu::constructor]] void pin_shared_object() {
+  Dl_info symbol{};
+  void* object = nullptr;
+  if (::dladdr1(reinterpret_cast<void*>(&pin_shared_object), &symbol, &object, RTLD_DL_LINKMAP) == 0) return;
+  // The name of the main program is empty, for which dlopen() opens no file.
+  ::dlopen(static_cast<link_map*>(object)->l_name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+}
 
 class LinuxPlatform final : public StandardPlatform {
  public:
