@@ -27,7 +27,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
       routing_(&routing),
       writer_(&writer),
       adopt_votes_(std::move(adopt_votes)),
-      has_witness_(store.get_record_files().has_witness()),
+      witness_proof_(store.get_record_files().get_witness_proof()),
       is_new_store_(loaded.lost_files.empty()) {
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* record = std::get_if<MembershipRecord>(&loaded_record.record)) record_ = *record;
@@ -80,8 +80,9 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   if (phase_ == Phase::kCurrent) advance_replicated_version();
   VoterStatus status = get_status();
   status.unix_time = unix_time;
-  status.replicated_version =
-      status.state == VoterState::kIntact && has_witness_ ? kWitnessedVersion : replicated_version_;
+  status.replicated_version = status.state == VoterState::kIntact && witness_proof_ == WitnessProof::kComplete
+                                  ? kWitnessedVersion
+                                  : replicated_version_;
   routing_->set_voter_status(status);
   return needs_read() ? std::min(deadline, next_read_time_) : deadline;
 }
@@ -158,8 +159,14 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
       reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; }));
   // Without a witness, a store that has not caught up since its start may be a snapshot, which looks intact.
   // Fewer than half of the stores are.
+  // A witness from an earlier mount counts only beside origins that have caught up, because one that was down
+  // can have missed a run that has written no witness.
+  const bool is_own_store_proven =
+      witness_proof_ == WitnessProof::kRemounted && current_count + 1 >= get_read_quorum(origin_count);
   const auto unproven_count =
-      static_cast<size_t>(std::ranges::count_if(reports, std::bind_front(&Membership::is_unproven, this)));
+      static_cast<size_t>(std::ranges::count_if(reports, [&](const OriginReport& report) {
+        return is_unproven(report) && !(is_own_store_proven && report.origin_id == node_id_);
+      }));
   const auto count_reliable_stores = [&](size_t store_count) {
     return intact_count - std::min({unproven_count, intact_count, (store_count - 1) / 2});
   };

@@ -70,7 +70,7 @@ class Membership {
   std::function<void()> adopt_votes_;
   MembershipRecord record_;
   Phase phase_ = Phase::kReadingLogs;
-  bool has_witness_;
+  WitnessProof witness_proof_;
   bool is_new_store_;
   bool is_discovering_ = true;
   bool has_unregistered_origin_ = false;          ///< A read has not made every reachable origin a member.

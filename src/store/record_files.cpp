@@ -58,10 +58,10 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
   const Result<int64_t> record_count_change =
       restore_detector_.load_fingerprint(new_fingerprint, file_names->size());
   RANKCAST_RETURN_IF_ERROR(record_count_change);
-  has_witness_ =
-      !witness_directory.empty() &&
-      restore_detector_.load_witness(
-          witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
+  if (!witness_directory.empty()) {
+    witness_proof_ = restore_detector_.load_witness(
+        witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
+  }
   has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
                             (!restore_detector_.is_intact() && !file_names->empty());
   needs_unverified_marker_ = has_unverified_content_ && !restore_detector_.is_intact();

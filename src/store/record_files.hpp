@@ -48,7 +48,7 @@ class RecordFiles {
   [[nodiscard]] const Digest& get_fingerprint() const { return restore_detector_.get_fingerprint(); }
 
   /// Returns whether the store was opened in the state in which a caught-up run on this host had left it.
-  [[nodiscard]] bool has_witness() const { return has_witness_; }
+  [[nodiscard]] WitnessProof get_witness_proof() const { return witness_proof_; }
   void create_witness() const { restore_detector_.create_witness(); }
 
   /// Returns whether the store is a copy whose content files had not been verified when it was opened.
@@ -95,7 +95,7 @@ class RecordFiles {
   RestoreDetector restore_detector_;
   bool has_unverified_content_ = false;
   mutable bool needs_unverified_marker_ = false;  ///< A full disk can delay it beyond the start.
-  bool has_witness_ = false;
+  WitnessProof witness_proof_ = WitnessProof::kNone;
 };
 
 }  // namespace rankcast

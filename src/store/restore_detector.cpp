@@ -68,7 +68,8 @@ Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   return remove_files(*old_names);
 }
 
-bool RestoreDetector::load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint) {
+WitnessProof RestoreDetector::load_witness(const std::filesystem::path& witness_path,
+                                           const Digest& new_fingerprint) {
   witness_ = std::make_shared<Witness>(*file_system_, witness_path.string(), new_fingerprint,
                                        get_mount_identity(*file_system_, directory_));
   const auto file_names = file_system_->list_directory(directory_);
@@ -76,17 +77,19 @@ bool RestoreDetector::load_witness(const std::filesystem::path& witness_path, co
     // The link stays until the new fingerprint is stored, so that a restart detects the same.
     is_intact_ = false;
     fingerprint_ = new_fingerprint;
-    return false;
+    return WitnessProof::kNone;
   }
-  const bool has_proof = is_intact_ && file_names &&
-                         std::ranges::any_of(*file_names, std::bind_front(&Witness::has_proof, witness_));
-  if (has_proof) witness_->enable_proof();
+  WitnessProof proof = WitnessProof::kNone;
+  if (is_intact_ && file_names) {
+    for (const std::string& file_name : *file_names) proof = std::max(proof, witness_->find_proof(file_name));
+  }
+  witness_->set_proof(proof);
   update_witness();
-  return has_proof;
+  return proof;
 }
 
 void RestoreDetector::create_witness() const {
-  if (witness_) witness_->enable_proof();
+  if (witness_) witness_->set_proof(WitnessProof::kComplete);
   update_witness();
 }
 

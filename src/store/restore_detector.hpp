@@ -29,7 +29,7 @@ class RestoreDetector {
 
   /// Call it after load_fingerprint(), with the same `new_fingerprint`, which it takes if the witness shows
   /// that the store has gone back. Returns whether the witness proves that it has not.
-  bool load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint);
+  WitnessProof load_witness(const std::filesystem::path& witness_path, const Digest& new_fingerprint);
 
   /// Call it once the store has all that its origin has acknowledged. replace_marker() keeps the witness
   /// current.

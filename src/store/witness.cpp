@@ -15,7 +15,7 @@ std::string compute_hex_digest(const std::string& text) {
   return format_hex(compute_sha256(as_byte_span(text))).substr(0, kDigestBytes);
 }
 
-/// A target has the form DIRECTORY-FINGERPRINT-SERIAL_NUMBER-RUN-PROOF.
+/// A target has the form DIRECTORY-FINGERPRINT-SERIAL_NUMBER-RUN-[MOUNT-]PROOF.
 std::string make_directory_prefix(const MarkerPosition& position) {
   return compute_hex_digest(position.directory) + '-';
 }
@@ -42,20 +42,22 @@ std::string get_mount_identity(FileSystem& file_system, const std::filesystem::p
 }
 
 Witness::Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id,
-                 std::string mount_identity)
+                 const std::string& mount_identity)
     : file_system_(&file_system),
       path_prefix_(std::move(path_prefix)),
       run_id_(compute_hex_digest("run " + format_hex(run_id))),
-      mount_identity_(std::move(mount_identity)) {
+      mount_field_(compute_hex_digest(mount_identity) + '-') {
   for (size_t index = 0; index < kLinkCount; ++index)
     targets_.at(index) = file_system.read_link(get_link_path(index)).value_or("");
 }
 
-bool Witness::has_proof(const std::string& marker_file_name) const {
+WitnessProof Witness::find_proof(const std::string& marker_file_name) const {
   for (size_t index = 0; index < kLinkCount; ++index) {
-    if (targets_.at(index).ends_with(compute_proof(index, marker_file_name))) return true;
+    const std::string proof = compute_proof(index, marker_file_name);
+    if (targets_.at(index).ends_with(mount_field_ + proof)) return WitnessProof::kComplete;
+    if (targets_.at(index).ends_with(proof)) return WitnessProof::kRemounted;
   }
-  return false;
+  return WitnessProof::kNone;
 }
 
 bool Witness::has_later_marker(const MarkerPosition& position) const {
@@ -77,9 +79,10 @@ bool Witness::has_later_marker(const MarkerPosition& position) const {
 void Witness::write_link(const MarkerPosition& position) {
   Result<> result;
   for (size_t index = 0; index < kLinkCount; ++index) {
-    const std::string target = fmt::format("{}{}{}-{}-{}", make_directory_prefix(position),
-                                           make_fingerprint_field(position), position.serial_number, run_id_,
-                                           is_proof_enabled_ ? compute_proof(index, position.file_name) : "");
+    const std::string target =
+        fmt::format("{}{}{}-{}-{}{}", make_directory_prefix(position), make_fingerprint_field(position),
+                    position.serial_number, run_id_, proof_ == WitnessProof::kComplete ? mount_field_ : "",
+                    proof_ != WitnessProof::kNone ? compute_proof(index, position.file_name) : "");
     result = replace_link(index, target);
     if (!result) continue;
     targets_.at(index) = target;
@@ -101,7 +104,7 @@ std::string Witness::get_link_path(size_t link_index) const {
 }
 
 std::string Witness::compute_proof(size_t link_index, const std::string& marker_file_name) const {
-  std::string text = mount_identity_ + '/' + marker_file_name;
+  std::string text = marker_file_name;
   for (size_t index = 0; index < kLinkCount; ++index)
     text += '/' + (index == link_index ? "" : targets_.at(index));
   return compute_hex_digest(text);

@@ -3,7 +3,7 @@
 //
 // A run cannot replace the link of another user, so a store has several link paths. Each run writes the first
 // one that it can, and its proof covers the targets of all others. Any later run thus invalidates it.
-// A run of release 968c958 or on another host writes no link, so the proof also ends with the mount of the
+// A run of release 968c958 or on another host writes no link, so a link also names the mount of the
 // store's file system, which the restore of a device must interrupt.
 #pragma once
 
@@ -23,21 +23,27 @@ struct MarkerPosition {
 /// again, but not in a new mount namespace. For other file systems, it has only the device number.
 std::string get_mount_identity(FileSystem& file_system, const std::filesystem::path& directory);
 
+enum class WitnessProof : uint8_t {
+  kNone,
+  kRemounted,  ///< It holds unless a run that writes no link has used the store.
+  kComplete,
+};
+
 class Witness {
  public:
-  /// Reads the links whose paths start with `path_prefix`. `run_id` must differ for each run. A proof holds
-  /// only for the `mount_identity` of the run that has written it.
-  Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id, std::string mount_identity);
+  /// Reads the links whose paths start with `path_prefix`. `run_id` must differ for each run.
+  Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id,
+          const std::string& mount_identity);
 
   /// Returns whether the last run had caught up, and left the store at `marker_file_name`.
-  [[nodiscard]] bool has_proof(const std::string& marker_file_name) const;
+  [[nodiscard]] WitnessProof find_proof(const std::string& marker_file_name) const;
 
   /// Returns whether an earlier run has written a later marker than `position`, or all runs in its directory
   /// have had another fingerprint.
   [[nodiscard]] bool has_later_marker(const MarkerPosition& position) const;
 
-  /// Makes later writes include a proof.
-  void enable_proof() { is_proof_enabled_ = true; }
+  /// Makes later writes include `proof`.
+  void set_proof(WitnessProof proof) { proof_ = proof; }
 
   /// Replaces a link atomically. After a failure, the next start only needs more origins to catch up.
   void write_link(const MarkerPosition& position);
@@ -53,9 +59,9 @@ class Witness {
   FileSystem* file_system_;
   std::string path_prefix_;
   std::string run_id_;
-  std::string mount_identity_;
+  std::string mount_field_;
   std::array<std::string, kLinkCount> targets_;  ///< Empty for a missing link.
-  bool is_proof_enabled_ = false;
+  WitnessProof proof_ = WitnessProof::kNone;
   bool has_failed_ = false;
 };
 

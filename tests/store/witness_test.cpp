@@ -23,7 +23,7 @@ class WitnessTest : public testing::Test {
 
   void write_proof(int64_t serial_number, const std::string& foreign_path = "") {
     Witness witness = start_run(foreign_path);
-    witness.enable_proof();
+    witness.set_proof(WitnessProof::kComplete);
     witness.write_link(make_position(serial_number));
   }
 
@@ -34,33 +34,36 @@ class WitnessTest : public testing::Test {
 
 TEST_F(WitnessTest, RunOfAnotherUserInvalidatesAProof) {
   write_proof(1);
-  EXPECT_TRUE(start_run("/witness").has_proof("1"));
+  EXPECT_EQ(start_run("/witness").find_proof("1"), WitnessProof::kComplete);
   write_proof(2, "/witness");
-  EXPECT_FALSE(start_run().has_proof("1"));
-  EXPECT_TRUE(start_run().has_proof("2"));
+  EXPECT_EQ(start_run().find_proof("1"), WitnessProof::kNone);
+  EXPECT_EQ(start_run().find_proof("2"), WitnessProof::kComplete);
   write_proof(3);
-  EXPECT_FALSE(start_run("/witness").has_proof("2"));
-  EXPECT_TRUE(start_run("/witness").has_proof("3"));
+  EXPECT_EQ(start_run("/witness").find_proof("2"), WitnessProof::kNone);
+  EXPECT_EQ(start_run("/witness").find_proof("3"), WitnessProof::kComplete);
 }
 
 TEST_F(WitnessTest, TemporaryLinkOfAnotherUserPreventsNoProof) {
   write_proof(1);
   write_proof(2, "/witness.new");
-  EXPECT_FALSE(start_run().has_proof("1"));
-  EXPECT_TRUE(start_run().has_proof("2"));
+  EXPECT_EQ(start_run().find_proof("1"), WitnessProof::kNone);
+  EXPECT_EQ(start_run().find_proof("2"), WitnessProof::kComplete);
 }
 
-TEST_F(WitnessTest, ProofEndsWithTheMount) {
+TEST_F(WitnessTest, ProofStaysIncompleteAfterANewMount) {
   write_proof(1);
   ++mount_count;
-  EXPECT_FALSE(start_run().has_proof("1"));
-  EXPECT_TRUE(start_run().has_later_marker(make_position(0)));
+  Witness witness = start_run();
+  EXPECT_EQ(witness.find_proof("1"), WitnessProof::kRemounted);
+  witness.set_proof(WitnessProof::kRemounted);
+  witness.write_link(make_position(1));
+  EXPECT_EQ(start_run().find_proof("1"), WitnessProof::kRemounted);
 }
 
 TEST_F(WitnessTest, ShowsALaterMarkerOrFingerprintWithoutAProof) {
   start_run().write_link(make_position(10));
   const Witness witness = start_run();
-  EXPECT_FALSE(witness.has_proof("10"));
+  EXPECT_EQ(witness.find_proof("10"), WitnessProof::kNone);
   EXPECT_TRUE(witness.has_later_marker(make_position(9)));
   EXPECT_FALSE(witness.has_later_marker(make_position(10)));
   EXPECT_TRUE(witness.has_later_marker({"/store", Digest{2}, 11, "11"}));
