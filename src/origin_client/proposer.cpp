@@ -51,6 +51,14 @@ bool has_withdrawal_passed(const RecordSet& records, const NameRecord& proposal)
          get_epoch(records.get_sequence_number()) > get_epoch(proposal.sequence_number);
 }
 
+/// Returns whether `proposal` gives the channel another target, or an earlier publication of the same one.
+bool switches_channel(const NameRecord& proposal, const RecordSet& records) {
+  const ChannelPointer* pointer = proposal.get_channel_pointer();
+  const ChannelPointer* current = records.find_channel_pointer();
+  return pointer != nullptr && (current == nullptr || pointer->target != current->target ||
+                                pointer->target_sequence_number < current->target_sequence_number);
+}
+
 }  // namespace
 
 NameChange make_neutral_change(const std::string& name, const PrivateKey& private_key,
@@ -148,7 +156,7 @@ void Proposer::handle_refusals(TimePoint now) {
     result_ = make_error(ErrorCode::kUntrusted, "not authorized: {}", describe_wait());
   } else if (is_outdated) {
     abandon_ballot(now);
-  } else if (phase_ == Phase::kPreparing) {
+  } else if (phase_ == Phase::kPreparing || phase_ == Phase::kReading) {
     found_network_if_new();
   }
 }
@@ -164,7 +172,7 @@ void Proposer::found_network_if_new() {
   }
   // Only a publish starts a network: an unpublish would report a name that the missing origins have as not
   // found.
-  if (options_.required_holder_count == 0 || !call_->have_all_answered() ||
+  if ((options_.required_holder_count == 0 && !options_.precedes_publish) || !call_->have_all_answered() ||
       origin_ids.size() < get_founder_quorum(call_->get_origin_count()) || origin_ids == founder_ids_) {
     return;
   }
@@ -220,6 +228,14 @@ void Proposer::finish_accept() {
     start_ballot();
     return;
   }
+  // The unpublish of its target may have missed this vote; see has_vote_without_target().
+  if (switches_channel(proposal_, get_records()) && has_conflicting_grant() &&
+      conflicting_signature_ != get_signature(proposal_.change) &&
+      !(is_retractable_ && is_own_proposal(proposal_))) {
+    conflicting_signature_ = get_signature(proposal_.change);
+    start_ballot();
+    return;
+  }
   start_commit(must_commit_on_others() ? Phase::kCommittingOnOthers : Phase::kCommitting);
 }
 
@@ -234,7 +250,7 @@ void Proposer::choose_proposal(TimePoint now) {
   }
   if (!options_.choose_change && !must_complete_vote()) {
     finish_read(now, check_channels());
-  } else if (pending && !is_own_vote) {
+  } else if (pending && (!is_own_vote || requires_all_origins())) {
     decide_foreign_vote(now, *pending);
   } else if (own_proposal_ && !retraction_reason_ && skipped_number == 0) {
     start_accept(make_neutral_record());
@@ -316,11 +332,14 @@ uint64_t Proposer::get_skipped_number() const {
   return is_split ? next_number : 0;
 }
 
-Result<> Proposer::check_grants() const {
-  const auto has_conflict = [](const QuorumCall::Answer& answer) {
+bool Proposer::has_conflicting_grant() const {
+  return std::ranges::any_of(call_->list_answers(), [](const QuorumCall::Answer& answer) {
     return answer.result.conflicting_number != 0;
-  };
-  if (options_.is_channel_set && std::ranges::any_of(call_->list_answers(), has_conflict)) {
+  });
+}
+
+Result<> Proposer::check_grants() const {
+  if (options_.is_channel_set && has_conflicting_grant()) {
     return make_error(ErrorCode::kNotFound, "another command unpublishes {}",
                       proposal_.get_channel_pointer()->target.name);
   }
@@ -413,6 +432,11 @@ bool Proposer::has_vote_against_channel() const {
   return pending && is_foreign_withdrawal(pending->proposal) && !list_channel_names().empty();
 }
 
+bool Proposer::has_vote_without_target() const {
+  const std::optional<Vote> pending = find_pending_vote();
+  return pending && conflicting_signature_ == get_signature(pending->proposal.change);
+}
+
 NameRecord Proposer::make_neutral_record() const {
   const NameChange change = make_neutral_change(options_.name, options_.private_key, get_records());
   return {get_records().choose_next_sequence_number(change, get_epoch(ballot_.round)), change};
@@ -425,14 +449,16 @@ NameRecord Proposer::make_cancellation(const Vote& vote) const {
 }
 
 bool Proposer::requires_all_origins() const {
-  if (phase_ != Phase::kPreparing || !(has_vote_without_content() || has_vote_against_channel()))
+  if (phase_ != Phase::kPreparing ||
+      !(has_vote_without_content() || has_vote_against_channel() || has_vote_without_target()))
     return false;
   if (has_vote_against_channel() && !options_.check_channels) return true;
   const auto is_refusal = [](const QuorumCall::Answer& answer) {
     return answer.result.outcome >= VoteOutcome::kUnavailable;
   };
-  return !options_.is_withdrawal || (routing_.list_remote_origins().size() >= call_->get_origin_count() &&
-                                     std::ranges::none_of(call_->list_answers(), is_refusal));
+  const bool replaces_vote = options_.is_withdrawal || (options_.is_channel_set && has_vote_without_target());
+  return !replaces_vote || (routing_.list_remote_origins().size() >= call_->get_origin_count() &&
+                            std::ranges::none_of(call_->list_answers(), is_refusal));
 }
 
 bool Proposer::are_all_origins_holders() const {
@@ -475,6 +501,13 @@ std::string Proposer::describe_wait() const {
     return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),
                        grant_count, refusals);
   size_t origin_count = get_origin_count();
+  if (requires_all_origins() && has_vote_without_target()) {
+    return fmt::format(
+        "an interrupted `channel set` has left a vote for a target that is unpublished; all {} origins must "
+        "vote to cancel it, but {} voted{}\n  start the other origins, or run `channel set` without "
+        "--at-release",
+        origin_count, grant_count, refusals);
+  }
   if (requires_all_origins()) {
     return fmt::format(
         "an interrupted {}; all {} origins "

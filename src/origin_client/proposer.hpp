@@ -22,6 +22,9 @@ struct ProposerOptions {
   /// The distinct stores among set_holders() that must accept the change before any other origin sees it.
   size_t required_holder_count = 0;
 
+  /// The read belongs to a publish, so it starts a new network as the vote of that publish would.
+  bool precedes_publish = false;
+
   /// A lower bound of the number of origins, until they report it.
   size_t named_origin_count = 0;
 
@@ -149,9 +152,13 @@ class Proposer final : private RoutingDelegate {
   /// `channel set` may have missed that vote.
   [[nodiscard]] bool has_vote_against_channel() const;
 
+  /// Returns whether the grants of an earlier accept have shown that the target of the pending vote, a
+  /// channel pointer, is withdrawn.
+  [[nodiscard]] bool has_vote_without_target() const;
+  [[nodiscard]] bool has_conflicting_grant() const;
   [[nodiscard]] NameRecord make_neutral_record() const;
 
-  /// Returns a record that takes the slot of either kind of vote, and changes nothing.
+  /// Returns a record that takes the slot of any such kind of vote, and changes nothing.
   [[nodiscard]] NameRecord make_cancellation(const Vote& vote) const;
 
   /// Only the promises of all origins prove that such a vote is not committed, and never will be.
@@ -180,6 +187,7 @@ class Proposer final : private RoutingDelegate {
       prepared_holder_ids_;  ///< According to the grants of the last prepare.
   std::set<std::string> prepared_channel_names_;
   std::set<std::string> late_channel_names_;  ///< An accept has shown them, and the next prepare may not.
+  std::optional<Signature> conflicting_signature_;  ///< See has_vote_without_target().
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
 

@@ -173,11 +173,11 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
   const std::vector<Manifest> dependencies = list_dependencies(context, bases);
-  // Only a publish can found a network, so a first one must not depend on a lookup.
-  const NameChangeOutcome lookup =
-      arguments.is_embargoed || !bases.empty()
-          ? run_name_change(context, make_lookup_request(options.name, context.private_key))
-          : NameChangeOutcome();
+  NameChangeRequest lookup_request = make_lookup_request(options.name, context.private_key);
+  lookup_request.proposer_options.precedes_publish = true;
+  const NameChangeOutcome lookup = arguments.is_embargoed || !bases.empty()
+                                       ? run_name_change(context, lookup_request)
+                                       : NameChangeOutcome();
   const RecordSet& records = lookup.records;
   options.revocations = lookup.revocations;
   if (arguments.is_embargoed) {

@@ -223,6 +223,41 @@ TEST_F(ChannelTest, SetBetweenThePrepareAndTheAcceptOfAnUnfinishedUnpublishKeeps
   EXPECT_TRUE(cluster.serves_content({0}, make_content(1000, 2), kChannel));
 }
 
+/// One origin has the vote of a killed `channel set`, whose target the others have unpublished without it.
+class WithdrawnTargetVoteTest : public ChannelTest {
+ protected:
+  void SetUp() override {
+    ChannelTest::SetUp();
+    NameChangeRequest request = make_set_request("/game/2");
+    request.proposer_options.check_channels = [this](const auto&... /*arguments*/) {
+      disconnect_host(command_host, {0, 1});
+      return Result<>{};
+    };
+    kill_after_votes(request, {2});
+    cluster.stop_origin(2);
+    ASSERT_THAT(cluster.change_name(make_unforced_unpublish_request("/game/2"), {0, 1}), is_success());
+    cluster.restart_origin(2);
+    ASSERT_TRUE(cluster.wait_until_voting(2));
+  }
+
+  Result<RecordSet> cancel_switch() {
+    return cluster.change_name(make_switch_cancellation_request(kChannel, 5, kTestPrivateKey), {1, 2});
+  }
+};
+
+TEST_F(WithdrawnTargetVoteTest, IsCancelledWhileAllOriginsAreUp) {
+  EXPECT_EQ(cancel_switch().value().find_channel_pointer()->target.name, "/game/1");
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+}
+
+TEST_F(WithdrawnTargetVoteTest, BlocksAScheduleButNoSetWhileAnOriginIsDown) {
+  cluster.stop_origin(0);
+  EXPECT_THAT(cancel_switch(), has_error(ErrorCode::kUnavailable, "target that is unpublished"));
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  EXPECT_THAT(set_channel("/game/1"), is_success());
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+}
+
 TEST_F(ChannelTest, ListingWaitsWhileTheCatalogOfARouterLoads) {
   const RecordSet records = cluster.change_name(make_read_request("/game/1", kTestPrivateKey), {0}).value();
   for (int index = 0; index < 140; ++index) {
