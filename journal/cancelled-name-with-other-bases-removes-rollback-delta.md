@@ -7,7 +7,6 @@ The second publish gave the shared delta its own timestamp. `unpublish` recogniz
 We first left it open, because skipping such deltas needs a listing of all names in each publish. But the vote returns the manifest that it has replaced. Only if that has another timestamp, a publish under embargo
 lists the names, and restores the timestamp if a public version has it.
 
-The cost is that listing and a second vote. If the first name is unpublished before the release of the second, the second has no known base, and its own `unpublish` neither repairs its chain nor warns.
-Publishing it again with `--base` after its release restores that relation.
+The cost is that listing and a second vote. Names under embargo needed [a comparison of the files](cancelled-name-removes-embargoed-rollback.md).
 
 Test: the case.

@@ -1,14 +1,12 @@
-# Open: cancelling a third name of a file removes a public rollback delta
+# Cancelling a third name of a file removed a public rollback delta
 
-Case `cancelled_third_name_removes_public_rollback`, found by an independent model tester (review of the fixes).
+An independent model tester (review of the fixes) found it. The case is `cancelled_third_name_removes_public_rollback`.
 
-**Symptom.** Cancelling an embargoed name of a single file removes the rollback delta of a public name, if a second name with other bases was
-unpublished before. The rollback takes 3 MB instead of 12 kB.
+**Symptom.** Cancelling an embargoed name of a single file removed the rollback delta of a public name, if a second name with other bases was
+unpublished before. The rollback took 3.07 MB instead of 4 kB.
 
-**Cause.** By reading, the shared delta keeps the timestamp of the unpublished name, so it seems to belong to no version.
+**Cause.** The shared delta kept the timestamp of the unpublished name, so it seemed to belong to no version, and the third name took it.
 
-**Fix.** Open, like [the case with two names](cancelled-name-removes-embargoed-rollback.md).
+**Fix and cost.** See [the case with two names](cancelled-name-removes-embargoed-rollback.md).
 
-**Cost.** None.
-
-**Tests.** The case, which is expected to fail.
+**Tests.** The case, and `PublishLibraryTest.CancelledNamesKeepTheRollbackDeltaOfAFileThatWasReleasedAndUnpublished`.

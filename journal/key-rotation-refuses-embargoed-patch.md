@@ -14,6 +14,6 @@ new key cannot decrypt the version to compare its files. It refuses any release 
 | **Sign without a schedule only if the time is 10 or more years ahead** | The manual already asks for a distant time, which stands for none |
 
 The command removes any release time that the old key has set, warns, and prints `release_at` as null. A nearer time still exits 2 and changes nothing, and so does any time
-with the version's own key. The fix has no other cost.
+with the key that has published the version. The fix has no other cost.
 
 Tests: the case, and `test_version_with_a_base_under_embargo_changes_its_key_without_a_schedule`.

@@ -9,6 +9,7 @@ The check assumed that the earlier name keeps the delta. A run showed the opposi
 removed the delta of a public first one, and a rollback took 3.07 MB instead of 131 kB.
 
 A version now counts as a second name only if its `bases` record has the same content ID, which means the same public bases, whichever is the later one. Only `unpublish` uses that check.
-An exact check would fetch and decrypt the index of each candidate, which fails for the embargo of another key. Two names with different bases have [a fix of their own](cancelled-name-with-other-bases-removes-rollback-delta.md).
+An exact check would fetch and decrypt the index of each candidate, which fails for the embargo of another key. Two names with different bases have [a fix of their own](cancelled-name-with-other-bases-removes-rollback-delta.md),
+and a cancellation [now makes that exact check](cancelled-name-removes-embargoed-rollback.md).
 
 Tests: the case, and `PublishLibraryTest.CancelledNameKeepsTheRollbackDeltaOfAnEarlierNameWithTheSameFile`.

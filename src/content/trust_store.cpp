@@ -20,6 +20,11 @@ Result<> TrustStore::add_keys_pem(std::string_view text, const std::string& name
   });
 }
 
+void TrustStore::add_alternative_root_key(const PublicKey& root_key) {
+  for (const Entry& entry : std::vector(default_root_entries_))
+    default_root_entries_.push_back({root_key, entry.name_prefix});
+}
+
 std::vector<PublicKey> TrustStore::select_root_keys(
     const std::function<bool(std::string_view)>& matches_prefix) const {
   std::vector<PublicKey> root_keys;

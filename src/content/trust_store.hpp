@@ -16,6 +16,9 @@ class TrustStore {
   /// Adds the keys of a PEM text: a publisher's public key, public keys of networks, or both.
   Result<> add_keys_pem(std::string_view text, const std::string& name_prefix = "/");
 
+  /// Also accepts `root_key` wherever a default network key applies.
+  void add_alternative_root_key(const PublicKey& root_key);
+
   /// Returns the networks of which one must prove that `name` is not published. Without any, none has to.
   [[nodiscard]] std::vector<PublicKey> list_root_keys(std::string_view name) const;
 

@@ -14,19 +14,7 @@ namespace rankcast {
 namespace {
 
 constexpr size_t kMaxConcurrentVotes = 32;
-
-/// Each call takes several round trips and disk writes.
-void run_concurrently(const PublisherContext& context, std::span<const Manifest> aliases,
-                      const std::function<void(const Manifest&)>& function) {
-  std::deque<std::future<void>> calls;
-  for (const Manifest& alias : aliases) {
-    calls.push_back(std::async(std::launch::async, function, alias));
-    if (calls.size() < kMaxConcurrentVotes) continue;
-    context.wait_for_call(calls.front());
-    calls.pop_front();
-  }
-  for (std::future<void>& call : calls) context.wait_for_call(call);
-}
+constexpr size_t kMaxTemporaryOwnerBytes = 428;
 
 /// Returns the stores that have verified the generations of `alias`.
 std::set<StoreId> publish_alias(const PublisherContext& context, const Manifest& alias,
@@ -100,7 +88,26 @@ void sign_internal_name(const PublisherContext& context, const Manifest& manifes
     throw;
 }
 
+/// Returns `name`, or a prefix of it if it leaves no room for the digest of a temporary name.
+std::string get_temporary_owner_name(std::string name) {
+  name.resize(std::min(name.size(), kMaxTemporaryOwnerBytes));
+  while (!name.empty() && !validate_name(name)) name.pop_back();
+  return name;
+}
+
 }  // namespace
+
+void run_concurrently(const PublisherContext& context, std::span<const Manifest> manifests,
+                      const std::function<void(const Manifest&)>& function) {
+  std::deque<std::future<void>> calls;
+  for (const Manifest& manifest : manifests) {
+    calls.push_back(std::async(std::launch::async, function, manifest));
+    if (calls.size() < kMaxConcurrentVotes) continue;
+    context.wait_for_call(calls.front());
+    calls.pop_front();
+  }
+  for (std::future<void>& call : calls) context.wait_for_call(call);
+}
 
 std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents) {
   std::vector<Manifest> aliases;
@@ -142,7 +149,7 @@ AliasOutcome publish_aliases(const PublisherContext& context, const ContentRefer
 void run_with_temporary_name(const PublisherContext& context, const Manifest& version,
                              const std::function<void(const std::string& name)>& function) {
   constexpr size_t kComponentBytes = 16;
-  const std::string prefix = get_alias_prefix(version.name, version.content_id);
+  const std::string prefix = get_alias_prefix(get_temporary_owner_name(version.name), version.content_id);
   // A repeated command uses the same name, and so removes one that an interruption has left.
   const Digest digest =
       compute_hmac(context.private_key.bytes, as_byte_span("rankcast temporary name " + prefix));

@@ -8,6 +8,10 @@
 
 namespace rankcast {
 
+/// Calls `function` for each of `manifests` on other threads, because each call takes several round trips.
+void run_concurrently(const PublisherContext& context, std::span<const Manifest> manifests,
+                      const std::function<void(const Manifest&)>& function);
+
 /// Names the result of list_referenced_contents(). A content has several aliases if its ranges exceed the
 /// size of one manifest.
 std::vector<Manifest> make_aliases(const ContentReference& version, std::span<const Manifest> contents);

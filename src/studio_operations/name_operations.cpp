@@ -7,7 +7,7 @@
 #include "studio_operations/channel_operations.hpp"
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/embargo_dependencies.hpp"
-#include "studio_operations/version_graph.hpp"
+#include "studio_operations/shared_deltas.hpp"
 #include "studio_operations/version_publish.hpp"
 
 namespace rankcast {
@@ -61,34 +61,43 @@ void repair_chain(const PublisherContext& context, const VersionGraph& graph, co
       base.name, successor.name, cause));
 }
 
-/// No console has a version that was never released, so its rollback deltas are useless. A released one can
-/// have been the only connection between its bases and its successors.
-void disconnect_version(const PublisherContext& context, const VersionGraph& graph, const Manifest& version) {
-  const bool is_cancelled =
-      version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp();
-  if (const Manifest* other = graph.find_version_with_shared_deltas(version)) {
-    // The deltas of a released version must survive a cancellation of `other`.
-    if (is_cancelled || !other->is_embargoed())
-      set_internal_timestamps(context, graph.list_outgoing_contents(version), other->timestamp);
-  } else if (is_cancelled) {
-    remove_internal_names(context, graph.list_outgoing_contents(version));
-  }
-  for (const auto& [base, successor] : graph.list_broken_chains(version))
-    repair_chain(context, graph, *base, *successor);
+/// Returns whether an unpublish of `version` precedes its release.
+bool is_unreleased(const Manifest& version) {
+  return version.is_embargoed() && version.get_scheduled_time().value_or(UINT64_MAX) > get_unix_timestamp();
 }
 
-/// The outcome of the unpublish is already decided, so a failure here must not replace it.
-void collect_aliases_or_warn(const PublisherContext& context, const std::string& unpublished_name,
-                             const Manifest* version) {
-  try {
-    const std::vector<Manifest> manifests = list_manifests(context, "/");
-    collect_aliases(context, unpublished_name, manifests);
-    if (version != nullptr) disconnect_version(context, VersionGraph(manifests), *version);
-  } catch (const CommandError& error) {
-    context.handle_warning(
-        fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",
-                    unpublished_name, error.what()));
+/// It precedes the removal of the aliases, which its failure must not prevent.
+void retain_deltas_or_warn(const PublisherContext& context, const VersionGraph& graph,
+                           const Manifest& version) try {
+  retain_released_deltas(context, graph, version);
+} catch (const CommandError& error) {
+  context.handle_warning(
+      fmt::format("the cancellation of another name with the file of {} can remove its rollback deltas: {}",
+                  version.name, error.what()));
+}
+
+/// Follows the vote that has replaced `records`. No console has a version that was never released, so its
+/// rollback deltas are useless. A released one can have been the only connection between its bases and its
+/// successors. The outcome of the unpublish is already decided, so a failure here must not replace it.
+void clean_up_or_warn(const PublisherContext& context, const ContentReference& reference,
+                      const RecordSet& records) try {
+  const auto version = records.find_manifest(reference);
+  const bool is_cancelled = version && is_unreleased(*version);
+  const std::vector<Manifest> manifests = list_manifests(context, "/");
+  const VersionGraph graph(manifests);
+  if (version && !is_cancelled) retain_deltas_or_warn(context, graph, *version);
+  collect_aliases(context, reference.name, manifests);
+  if (is_cancelled) remove_cancelled_deltas(context, graph, *version);
+  if (version) {
+    for (const auto& [base, successor] : graph.list_broken_chains(*version))
+      repair_chain(context, graph, *base, *successor);
+  } else if (const std::optional<uint64_t> timestamp = find_cancelled_timestamp(records)) {
+    remove_cancelled_deltas(context, graph, {.name = reference.name, .timestamp = *timestamp});
   }
+} catch (const CommandError& error) {
+  context.handle_warning(
+      fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",
+                  reference.name, error.what()));
 }
 
 /// One origin's report of a channel can be outdated, so this asks a majority. An unfinished `channel set`
@@ -150,6 +159,15 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
   std::set<std::string> checked_names;
   std::set<std::string> unchecked_names;
   NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
+  request.proposer_options.choose_change =
+      [&, choose_change = request.proposer_options.choose_change](const RecordSet& records) {
+        return choose_change(records).map([&](const NameChange& change) -> NameChange {
+          const auto version = records.find_manifest(reference);
+          if (!version || !is_unreleased(*version) || !std::holds_alternative<Tombstone>(change))
+            return change;
+          return make_cancellation_tombstone(reference, *version, context.private_key);
+        });
+      };
   request.proposer_options.check_channels = [&](const RecordSet& records,
                                                 const std::set<std::string>& channel_names) -> Result<> {
     // A release makes the channels live that were checked under embargo.
@@ -177,13 +195,20 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
   }
 }
 
+/// Returns whether another key than that of `context` has signed the embargoed `version`, or has published it
+/// first. Only that one derives its release key.
+bool has_had_other_key(const PublisherContext& context, const Manifest& version) {
+  return version.publisher_key != derive_public_key(context.private_key) ||
+         !find_release_key(version, context.private_key);
+}
+
 /// Returns the release time that the embargoed `version` may get. No origin checks dependencies, so a version
 /// that has one under embargo gets none.
 std::optional<uint64_t> choose_release_time(const PublisherContext& context, const Manifest& version,
                                             uint64_t release_time) {
   const Result<> result = check_dependencies_released(context, version);
   if (result) return release_time;
-  if (version.publisher_key == derive_public_key(context.private_key) ||
+  if (!has_had_other_key(context, version) ||
       release_time < get_unix_timestamp() + (kMinKeyRotationDelay / 1us))
     throw CommandError(result.error());
   return std::nullopt;
@@ -199,10 +224,10 @@ NameChangeOutcome unpublish_name(const PublisherContext& context, const ContentR
     outcome = withdraw_name(context, reference, policy, target_records);
   } catch (const CommandError& error) {
     // A killed publish can have left aliases.
-    if (error.get_code() == ErrorCode::kNotFound) collect_aliases_or_warn(context, reference.name, nullptr);
+    if (error.get_code() == ErrorCode::kNotFound) clean_up_or_warn(context, reference, {});
     throw;
   }
-  collect_aliases_or_warn(context, reference.name, target_records.find_manifest(reference).get());
+  clean_up_or_warn(context, reference, target_records);
   return outcome;
 }
 
@@ -215,7 +240,7 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
     signed_time = choose_release_time(context, *manifest, release_time);
     // The release moves the manifest to this key, so the version must not depend on the previous one.
     // Release 968c958 has moved only the manifest.
-    const VersionGraph graph(manifest->publisher_key != derive_public_key(context.private_key)
+    const VersionGraph graph(has_had_other_key(context, *manifest)
                                  ? list_manifests(context, "/")
                                  : list_aliases(context, get_reference(*manifest)));
     sign_internal_names(context, graph.list_internal_names(*manifest));

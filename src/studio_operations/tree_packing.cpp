@@ -22,6 +22,8 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
   const auto trust_store =
       std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
   trust_store->add_key(derive_public_key(options.private_key));
+  // The file of an earlier publisher key can name an earlier network key.
+  if (options.faces.identity) trust_store->add_alternative_root_key(options.faces.identity->get_root_key());
   return {options.origins, trust_store, options.timeout,
           [&progress](TimePoint /*now*/, FetchNode& node) {
             progress.begin_step("reading the base", 0);
@@ -238,9 +240,16 @@ std::optional<PackedSource> match_plain_file(const Manifest& manifest,
   return PackedSource{summarize_tree(source.files, source.file_hash), manifest.size_bytes};
 }
 
-/// Returns why the key of `options` cannot sign the `published` tree again, or an empty string.
-std::string describe_signing_obstacle(const Pack& published, const TrustStore& trust_store) {
+/// Returns why `public_key` cannot sign the `published` tree again, or an empty string.
+std::string describe_signing_obstacle(const Pack& published, const PublicKey& public_key,
+                                      const TrustStore& trust_store) {
   const Manifest& manifest = *published.content;
+  if (manifest.embargo && !published.key && manifest.publisher_key == public_key) {
+    return fmt::format(
+        "{} already has this key, but until its release, only the key that has first published it can read "
+        "it and repeat its publish",
+        manifest.name);
+  }
   if (manifest.embargo && !published.key) {
     return fmt::format(
         "{} is under the embargo of another key; `rankcast release --at TIME` moves it to this key",
@@ -264,7 +273,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   }
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   const Pack pack{published, find_release_key(manifest, options.private_key)};
-  warning = describe_signing_obstacle(pack, *fetcher.trust_store);
+  warning = describe_signing_obstacle(pack, derive_public_key(options.private_key), *fetcher.trust_store);
   const bool is_embargo_compatible =
       arguments.is_embargoed ? manifest.embargo.has_value() : !manifest.is_embargoed();
   if (!warning.empty() || !is_embargo_compatible) return std::nullopt;

@@ -53,14 +53,52 @@ std::vector<const Manifest*> VersionGraph::list_route_targets(const VersionIdent
   return list_targets(std::to_array<NameFunction>({std::bind_front(get_delta_name, source), get_route_name}));
 }
 
-std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) const {
-  const auto entry = bases_by_timestamp_.find(version.timestamp);
-  return entry == bases_by_timestamp_.end() ? std::set<ContentReference>() : entry->second;
+const Manifest* VersionGraph::find_version(const ContentReference& reference) const {
+  const auto version = std::ranges::find(versions_, reference, get_reference);
+  return version == versions_.end() ? nullptr : &*version;
+}
+
+const Manifest* VersionGraph::find_source(const Manifest& internal_content) const {
+  const auto version = std::ranges::find_if(versions_, [&](const Manifest& candidate) {
+    return list_delta_timestamps(candidate).contains(internal_content.timestamp);
+  });
+  return version == versions_.end() ? nullptr : &*version;
+}
+
+const Manifest* VersionGraph::find_bases_record(const Manifest& version) const {
+  const auto entry = internal_contents_.find(locate_bases_record(make_keyless_pack(version)).name);
+  return entry == internal_contents_.end() ? nullptr : &entry->second;
 }
 
 std::optional<ContentId> VersionGraph::find_bases_record_id(const Manifest& version) const {
-  const auto entry = internal_contents_.find(locate_bases_record(make_keyless_pack(version)).name);
-  return entry == internal_contents_.end() ? std::nullopt : std::optional(entry->second.content_id);
+  const Manifest* record = find_bases_record(version);
+  return record == nullptr ? std::nullopt : std::optional(record->content_id);
+}
+
+// A repeated publish of release 968c958 has renewed the timestamp of a version, but not always those of its
+// deltas and its bases record.
+std::set<uint64_t> VersionGraph::list_delta_timestamps(const Manifest& version) const {
+  const Manifest* record = find_bases_record(version);
+  return {version.timestamp, get_retained_timestamp(version.timestamp),
+          record == nullptr ? version.timestamp : record->timestamp};
+}
+
+std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) const {
+  std::set<ContentReference> bases;
+  for (const uint64_t timestamp : list_delta_timestamps(version)) {
+    if (const auto entry = bases_by_timestamp_.find(timestamp); entry != bases_by_timestamp_.end())
+      bases.insert(entry->second.begin(), entry->second.end());
+  }
+  return bases;
+}
+
+bool VersionGraph::has_dependency(const Manifest& version, const ContentReference& base) const {
+  const Manifest* manifest = find_version(base);
+  return manifest != nullptr && manifest->embargo &&
+         std::ranges::any_of(aliases_, [&](const Manifest& alias) {
+           return alias.content_id == base.content_id &&
+                  parse_alias_owner(alias.name) == get_reference(version);
+         });
 }
 
 bool VersionGraph::is_successor(const Manifest& version, const Manifest& base) const {
@@ -95,9 +133,10 @@ const Manifest* VersionGraph::find_version_with_shared_deltas(const Manifest& ve
 }
 
 std::vector<Manifest> VersionGraph::list_outgoing_contents(const Manifest& version) const {
+  const std::set<uint64_t> timestamps = list_delta_timestamps(version);
   std::vector<Manifest> contents;
   for (const auto& [name, content] : internal_contents_) {
-    if (content.timestamp == version.timestamp && parse_alias_owner(name) != get_reference(version) &&
+    if (timestamps.contains(content.timestamp) && parse_alias_owner(name) != get_reference(version) &&
         !is_successor_marker(name))
       contents.push_back(content);
   }

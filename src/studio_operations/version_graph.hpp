@@ -7,11 +7,28 @@
 
 namespace rankcast {
 
+/// Returns the timestamp of a delta that leads from the version with `version_timestamp`, and that survives
+/// its cancellation, because a released name has had the same file.
+constexpr uint64_t get_retained_timestamp(uint64_t version_timestamp) { return version_timestamp + 1; }
+
 /// The results point into the graph.
 class VersionGraph {
  public:
   /// `manifests` is a listing of all names.
   explicit VersionGraph(std::vector<Manifest> manifests);
+
+  [[nodiscard]] std::span<const Manifest> get_versions() const { return versions_; }
+
+  // These return nullptr if the graph has none.
+  [[nodiscard]] const Manifest* find_version(const ContentReference& reference) const;
+  [[nodiscard]] const Manifest* find_source(const Manifest& internal_content) const;
+  [[nodiscard]] const Manifest* find_bases_record(const Manifest& version) const;
+
+  /// Returns the targets of the deltas from `version`.
+  [[nodiscard]] std::set<ContentReference> list_bases(const Manifest& version) const;
+
+  /// Returns whether `version` has an alias of `base`, which was published under embargo.
+  [[nodiscard]] bool has_dependency(const Manifest& version, const ContentReference& base) const;
 
   /// Returns the public versions to which a delta leads from `source`, the newest first.
   [[nodiscard]] std::vector<const Manifest*> list_delta_targets(const VersionIdentity& source) const;
@@ -39,7 +56,7 @@ class VersionGraph {
   using NameFunction = std::function<std::string(const Manifest& target)>;
 
   [[nodiscard]] std::vector<const Manifest*> list_targets(std::span<const NameFunction> name_functions) const;
-  [[nodiscard]] std::set<ContentReference> list_bases(const Manifest& version) const;
+  [[nodiscard]] std::set<uint64_t> list_delta_timestamps(const Manifest& version) const;
   [[nodiscard]] std::optional<ContentId> find_bases_record_id(const Manifest& version) const;
   [[nodiscard]] bool is_successor(const Manifest& version, const Manifest& base) const;
 

@@ -10,7 +10,7 @@
 #include "origin_client/origin_sessions.hpp"
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/content_upload.hpp"
-#include "studio_operations/version_graph.hpp"
+#include "studio_operations/shared_deltas.hpp"
 
 namespace rankcast {
 namespace {
@@ -95,18 +95,6 @@ bool is_owner_published(const PublisherContext& context, const ContentReference&
   return read_name(context, owner.name).find_manifest(owner) != nullptr;
 }
 
-/// Two names of one single file share their deltas. Those of a released name keep its timestamp, so that the
-/// cancellation of the other name does not remove them.
-void restore_released_timestamp(const PublisherContext& context, const UploadOutcome& upload) {
-  if (!upload.replaced_manifest || upload.replaced_manifest->timestamp == upload.manifest.timestamp) return;
-  const uint64_t timestamp = upload.replaced_manifest->timestamp;
-  if (std::ranges::any_of(list_manifests(context, "/"), [&](const Manifest& manifest) {
-        return manifest.timestamp == timestamp && !manifest.is_embargoed() &&
-               !parse_alias_owner(manifest.name);
-      }))
-    set_internal_timestamps(context, {upload.manifest}, timestamp);
-}
-
 bool is_embargoed_file(const PublishOutcome& outcome) {
   return outcome.manifest.is_embargoed() && outcome.tree->summary.file_hash.has_value();
 }
@@ -116,7 +104,7 @@ bool is_embargoed_file(const PublishOutcome& outcome) {
 /// such names after its vote, so either it finds this one, or the second check finds its tombstone.
 void upload_internal_content(const PublisherContext& context, PublisherOptions options,
                              const std::string& name, const std::filesystem::path& path,
-                             bool keeps_released_timestamp) {
+                             bool retains_replaced_delta) {
   context.check_cancellation();
   options.faces = make_face_options(Role::kPublisher, context.identity);
   options.name = get_or_throw(parse_name(name));
@@ -137,8 +125,7 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
   try {
     const UploadOutcome upload = upload_content(context, options, check_owner);
     is_uploaded = true;
-    if (!withdraw_if_orphaned(context) && keeps_released_timestamp)
-      restore_released_timestamp(context, upload);
+    if (!withdraw_if_orphaned(context) && retains_replaced_delta) retain_replaced_delta(context, upload);
   } catch (const CommandError& error) {
     if (!withdraw_if_orphaned(context.copy_for_cleanup()) && error.get_code() != ErrorCode::kConflict) throw;
   }
@@ -186,6 +173,16 @@ void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
               [&] { upload_waypoint_records(context, options, outcome, temporary_directory); });
 }
 
+/// An unpublish lists the deltas after its vote, so either it finds those of the embargoed `version`, or this
+/// finds its tombstone.
+void remove_deltas_if_cancelled(const PublisherContext& context, const Manifest& version) try {
+  if (find_cancelled_timestamp(read_name(context, version.name)) == version.timestamp)
+    remove_cancelled_deltas(context, VersionGraph(list_manifests(context, "/")), version);
+} catch (const CommandError& error) {
+  context.handle_warning(fmt::format("if {} has been unpublished during this publish, unpublish it again: {}",
+                                     version.name, error.what()));
+}
+
 PublishOutcome publish_source(const PublisherContext& context, const TreeArguments& arguments,
                               const PublisherOptions& options) {
   const auto upload_tree = [&](const PublisherOptions& tree_options, const PackedSource& tree,
@@ -193,6 +190,8 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
     PublishOutcome outcome = upload_version(context, tree_options, tree);
     outcome.tree = tree;
     upload_rollbacks(context, options, outcome, directory.get_path(), "the same command runs again");
+    if (outcome.manifest.is_embargoed() && !tree.rollbacks.empty())
+      remove_deltas_if_cancelled(context.copy_for_cleanup(), outcome.manifest);
     return outcome;
   };
   try {

@@ -21,7 +21,7 @@ RecordLocation locate_private_record(const Pack& target, std::string_view compon
 }  // namespace
 
 RecordLocation locate_route_record(const Pack& target, const VersionIdentity& source) {
-  return locate_private_record(target, "route-", source);
+  return locate_private_record(target, kRouteComponentPrefix, source);
 }
 
 RecordLocation locate_bases_record(const Pack& target) { return {get_record_name(target, "bases")}; }

@@ -6,6 +6,8 @@
 
 namespace rankcast {
 
+inline constexpr std::string_view kRouteComponentPrefix = "route-";
+
 /// A version that a console passes without installing it.
 struct Waypoint {
   Pack pack;              ///< Its content has a name.

@@ -46,8 +46,9 @@ class FilteringOutput final : public FetchOutput {
 
 class SummaryTreeOutput final : public TreeOutput {
  public:
-  SummaryTreeOutput(Executor& executor, std::optional<TreeSummary>& summary)
-      : TreeOutput(executor), summary_(&summary) {}
+  SummaryTreeOutput(Executor& executor, std::optional<TreeSummary>& summary,
+                    const std::optional<ReleaseKey>& key)
+      : TreeOutput(executor, key), summary_(&summary) {}
 
  private:
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
@@ -122,19 +123,20 @@ class MemoryTreeOutput final : public TreeOutput {
 
 }  // namespace
 
-std::unique_ptr<FileOutput> make_summary_output(Executor& executor, std::optional<TreeSummary>& summary) {
+std::unique_ptr<FileOutput> make_summary_output(Executor& executor, std::optional<TreeSummary>& summary,
+                                                const std::optional<ReleaseKey>& key) {
   const auto summarize_file = [&summary](const Manifest& manifest) {
     summary = {manifest.size_bytes, 1, manifest.content_hash};
     return false;
   };
-  const auto accept_tree = [&summary](const Manifest& manifest) {
+  const auto accept_tree = [&summary, key](const Manifest& manifest) {
     summary.reset();
-    return !manifest.is_embargoed();
+    return key || !manifest.is_embargoed();
   };
   return make_format_dispatcher(
       executor, {std::make_unique<FilteringOutput>(summarize_file, nullptr),
-                 std::make_shared<FilteringOutput>(accept_tree,
-                                                   std::make_unique<SummaryTreeOutput>(executor, summary))});
+                 std::make_shared<FilteringOutput>(
+                     accept_tree, std::make_unique<SummaryTreeOutput>(executor, summary, key))});
 }
 
 std::unique_ptr<FileOutput> make_memory_output(Executor& executor, Bytes& data, uint64_t max_size_bytes) {

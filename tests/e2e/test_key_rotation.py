@@ -101,11 +101,14 @@ def test_version_with_a_base_under_embargo_changes_its_key_without_a_schedule(ne
         assert f"release {base.name} first" in result.stderr
     assert json.loads(studio.change_name("embargoes", "--json").stdout)["publications"] == []
 
-    for version in (patch, base):
+    for version in (patch, patch, base):
         result = studio.change_name("release", version.name, "--at", "2200-01-01T00:00:00Z", "--json")
         assert (json.loads(result.stdout)["release_at"] is None) == (version is patch)
     rows = json.loads(studio.change_name("embargoes", "--json").stdout)["publications"]
     assert {row["name"]: row["release_at"] is None for row in rows} == {base.name: False, patch.name: True}
+    repeat = network.start_publish(base, "--embargo", "--trust", old_keys.public_key)
+    repeat.wait_for_exit(7)
+    assert "already has this key" in repeat.read_stderr()
     studio.run_fetch(patch.name, "--preload")
     studio.run_fetch(patch.name, expected_code=5)
     for version in (base, patch):

@@ -79,18 +79,24 @@ class PublishLibraryTest : public testing::Test {
   }
 
   /// Publishes through the C API, and cancels at the first report of `phase`.
-  [[nodiscard]] Status run_cancelled_c_publish(const Request& request, std::string phase) const {
-    const std::array<const char*, 3> origins{options.origins[0].c_str(), options.origins[1].c_str()};
+  [[nodiscard]] Status run_cancelled_c_publish(const Request& request, const std::string& phase) const {
+    return run_c_publish(request, [&, is_cancelled = false](const Progress& progress) mutable {
+      return progress.phase != phase || std::exchange(is_cancelled, true);
+    });
+  }
+
+  /// `on_progress` receives only the phase.
+  [[nodiscard]] Status run_c_publish(const Request& request,
+                                     decltype(Options::on_progress) on_progress) const {
+    std::vector<const char*> origins(options.origins.size() + 1);
+    std::ranges::transform(options.origins, origins.begin(), &std::string::c_str);
     rankcast_publisher_options c_options = RANKCAST_PUBLISHER_OPTIONS_INITIALIZER;
     c_options.origins = origins.data();
     c_options.private_key_path = options.private_key_path.c_str();
     c_options.network_key_path = options.network_key_path.c_str();
-    c_options.user_data = &phase;
-    c_options.on_progress = [](void* text, const rankcast_publish_progress* progress) {
-      auto& cancelled_phase = *static_cast<std::string*>(text);
-      if (cancelled_phase != progress->phase) return true;
-      cancelled_phase.clear();
-      return false;
+    c_options.user_data = &on_progress;
+    c_options.on_progress = [](void* function, const rankcast_publish_progress* progress) {
+      return (*static_cast<decltype(Options::on_progress)*>(function))({progress->phase});
     };
     rankcast_publisher* c_publisher = nullptr;
     EXPECT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_OK);
@@ -278,6 +284,32 @@ TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) 
   }
 }
 
+TEST_F(PublishLibraryTest, CancellationWhileTheAliasesArePublishedRemovesThem) {
+  const std::filesystem::path source_path =
+      write_file("build/data", make_hexadecimal_text(2'000'000)).parent_path();
+  publisher.publish_version({source_path, "/game/1"});
+  // The publish of an alias waits about 1 s for this origin, after the others have committed it.
+  const UdpSocket silent_socket =
+      UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
+  options.origins.push_back(silent_socket.get_local_address().to_string());
+  std::vector<std::string> names_at_cancellation;
+  options.on_progress = [&](const Progress& /*progress*/) {
+    if (!names_at_cancellation.empty()) return true;
+    names_at_cancellation = list_names("/new");
+    return names_at_cancellation.empty();
+  };
+  const Request request{source_path, "/new", {"/game/1"}};
+  for (const bool uses_c_api : {false, true}) {
+    EXPECT_EQ(uses_c_api ? run_c_publish(request, options.on_progress)
+                         : get_publish_status(Publisher(options), request),
+              Status::kCancelled);
+    EXPECT_THAT(std::exchange(names_at_cancellation, {}),
+                testing::ElementsAre(testing::StartsWith("/new/.rankcast/")));
+    EXPECT_FALSE(look_up_name(make_context(), "/new").is_published());
+    EXPECT_THAT(list_names("/"), testing::ElementsAre("/game/1"));
+  }
+}
+
 TEST_F(PublishLibraryTest, CancellationDuringTheLastFrameStartsNoUpload) {
   const std::filesystem::path source_path = write_file("data", make_hexadecimal_text(1'000'000));
   // A starved thread can miss the compression, and then cancels the next phase.
@@ -438,6 +470,85 @@ TEST_F(PublishLibraryTest, SharedRollbackDeltaGoesWithTheLastCancelledName) {
   EXPECT_THAT(list_names("/file/1"), testing::SizeIs(2));
   publisher.unpublish_name("/file/2");
   EXPECT_THAT(list_names("/"), testing::ElementsAre("/file/1"));
+}
+
+TEST_F(PublishLibraryTest, SharedRollbackDeltaOfNamesWithOtherBasesGoesWithTheLastCancelledName) {
+  for (const char* name : {"0", "1"})
+    publisher.publish_version({write_file(name, name), fmt::format("/file/{}", name), {}, false, 1});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  publisher.publish_version({source_path, "/file/2", {"/file/1"}, true});
+  const std::vector<std::string> expected_names = list_names("/");
+  publisher.publish_version({source_path, "/file/3", {"/file/1", "/file/0"}, true});
+  publisher.unpublish_name("/file/3");
+  EXPECT_EQ(list_names("/"), expected_names);
+  publisher.unpublish_name("/file/2");
+  EXPECT_THAT(list_names("/"), testing::ElementsAre("/file/0", "/file/1"));
+}
+
+TEST_F(PublishLibraryTest, CancelledNameKeepsTheSharedRollbackDeltaToABaseUnderEmbargo) {
+  publisher.publish_version({write_file("first", "text"), "/file/1", {}, true});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  publisher.publish_version({source_path, "/file/2", {"/file/1"}, true});
+  const std::vector<std::string> expected_names = list_names("/");
+  publisher.publish_version({source_path, "/file/3", {"/file/1"}, true});
+  publisher.unpublish_name("/file/3");
+  EXPECT_EQ(list_names("/"), expected_names);
+}
+
+TEST_F(PublishLibraryTest, CancelledFileLeavesNoRollbackDeltaToASiblingWithAnotherFile) {
+  publisher.publish_version({write_file("first", "text"), "/file/1", {}, false, 1});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  for (const char* name : {"/file/2", "/copy"}) publisher.publish_version({source_path, name, {"/file/1"}});
+  const std::vector<std::string> expected_names = list_names("/");
+  publisher.publish_version({write_file("third", "third text"), "/file/3", {"/file/1"}, true});
+  publisher.unpublish_name("/file/3");
+  EXPECT_EQ(list_names("/"), expected_names);
+}
+
+TEST_F(PublishLibraryTest, CancelledNamesKeepTheRollbackDeltaOfAFileThatWasReleasedAndUnpublished) {
+  publisher.publish_version({write_file("first", "text"), "/file/1", {}, false, 1});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  publisher.publish_version({source_path, "/file/2", {"/file/1"}});
+  publisher.unpublish_name("/file/2");
+  const std::vector<std::string> expected_names = list_names("/");
+  ASSERT_THAT(expected_names, testing::SizeIs(2));
+  for (const char* name : {"/file/2", "/file/3"})
+    publisher.publish_version({source_path, name, {"/file/1"}, true});
+  for (const char* name : {"/file/3", "/file/2"}) publisher.unpublish_name(name);
+  EXPECT_EQ(list_names("/"), expected_names);
+}
+
+TEST_F(PublishLibraryTest, CancelledNameKeepsTheRollbackDeltaOfANameThatWasReleasedAfterItsPublish) {
+  for (const char* name : {"0", "1"})
+    publisher.publish_version({write_file(name, name), fmt::format("/file/{}", name), {}, false, 1});
+  const std::filesystem::path source_path = write_file("second", "other text");
+  publisher.publish_version({source_path, "/file/2", {"/file/1"}, true});
+  publisher.publish_version({source_path, "/file/3", {"/file/1", "/file/0"}, true});
+  publisher.release_name("/file/2");
+  for (const char* name : {"/file/2", "/file/3"}) publisher.unpublish_name(name);
+  EXPECT_THAT(list_names("/file/0"), testing::SizeIs(1));
+  EXPECT_THAT(list_names("/file/1"), testing::SizeIs(2));
+}
+
+TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveAVersionThatIsCancelledDuringItsUpload) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  options.on_progress = [&](const Progress& progress) {
+    if (progress.phase == "uploading" && std::ranges::count(list_names("/game/2"), "/game/2") > 0)
+      publisher.unpublish_name("/game/2");
+    return true;
+  };
+  Publisher(options).publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+  EXPECT_THAT(list_names("/"), testing::ElementsAre("/game/1"));
+}
+
+TEST_F(PublishLibraryTest, DeltasOfAVersionWithARenewedTimestampAreFoundThroughItsBasesRecord) {
+  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+  const Manifest version = list_manifests(make_context(), "/game/2").at(0);
+  ASSERT_EQ(version.name, "/game/2");
+  run_name_change(make_context(), make_signing_request(version, version.timestamp + 1000, kPrivateKey));
+  publisher.unpublish_name("/game/2");
+  EXPECT_THAT(list_names("/"), testing::ElementsAre("/game/1"));
 }
 
 TEST_F(PublishLibraryTest, ChainThroughAFileWithASecondPublicNameIsFound) {
