@@ -32,14 +32,32 @@ The last row keeps the rank waste under independent loss below 0.5%; uncondition
 The feedback series first raised the packet rate during later outages from 1.35 to 1.66 times the steady rate. We blamed the SYN probes and then reconnecting sessions, both wrongly: the repeats
 counted towards the steady rate, which limits the probes. They no longer do.
 
+## Real processes
+
+The case still had 2 to 4 slow fetches of 240, ten times the simulated share. We blamed the machine's load, wrongly. Packet traces of real processes showed one cause in all of the 6 slowest
+fetches of 480, and a second in one of them. Two simulated runs showed the others:
+
+| Cause | Fix |
+|---|---|
+| Scheduling delayed two consecutive Challenges by the same 3 ms. The client took its uplink for slow, and sent its repeats 13 instead of 0.6 ms apart | The estimate counts only if no Challenges have arrived closer together, or if they have queued for 25 ms |
+| An acknowledged chunk used up the bytes for copies, so an earlier, lost one waited for its timeout. Two replies to a lookup also exceeded those 600 bytes | Only unacknowledged chunks count, up to 700 bytes |
+| The first feedback was lost before the client knew of any loss | A sender that still waits at its first credit one RTT later counts as a loss |
+| A burst was reported in runs of fewer than 5 slices, so its repairs had no spares | Consecutive runs add up |
+| After the dense Hellos, the interval jumped to 30 ms | The backoff starts from there |
+
+| | Before | After |
+|---|---|---|
+| Real processes, above 2 | 7 of 480 | 0 of 480, without the last fix |
+| Simulated, above 2 | 3 of 3,000 | 2 of 10,000 |
+
+The further Hellos changed the trace of `SatelliteRouterTest`, which failed. It had failed 27 of 60 seeds before, and passed by the luck of its first ones. With a round trip of 1 s, the rate on a full link oscillates between 75 and 100%,
+and a round in a trough made the path keep a second router. Such a link now counts as full for 5 rounds, and 8 of 40 seeds fail.
+
 ## Cost
 
-In this setting, a client sends 17 kB instead of 8 kB, and 3.6% of its slices are not innovative. Without loss, only a first connection with a round trip above 45 ms changes: it sends up to 43 more Hellos.
-A burst has no maximum length, so about 1 in 1,000 such fetches still exceeds the factor.
-
-The case is still listed as a known failure, because we have not run it on idle cores. On a machine with a load of about 100 on 32 cores, it had 1, 4 and 1 slow fetches. With further cases on the
-same cores, it had 5 to 25.
+In this setting, a client sends 17 kB instead of 8 kB, and 3.6% of its slices are not innovative. Without loss, only a first connection with a round trip above 45 ms changes: it sends up to 54 more Hellos.
+A burst has no maximum length, so about 1 in 5,000 such fetches still exceeds the factor.
 
 ## Test
 
-The case, `SmallFetchTest`, `LossBurstTest.HandshakeOutlastsSeventyLostHellos` and `RepeatPolicy.OnlyANewClientRepeatsItsFirstCreditAfterALoss`.
+The case, `SmallFetchTest`, `LossBurstTest`, `UplinkEstimatorTest`, `StreamSenderTest` and `RepeatPolicy.OnlyANewClientRepeatsItsFirstCreditAfterALoss`.

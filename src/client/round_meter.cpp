@@ -11,6 +11,9 @@ namespace {
 constexpr double kRoundSlices = 100;
 constexpr Duration kMinRoundDuration = 250ms;
 
+// The rate on a full link with a long round trip oscillates with a period of up to this many rounds.
+constexpr int kOscillationRounds = 5;
+
 }  // namespace
 
 void RoundMeter::start_round(TimePoint now) {
@@ -47,6 +50,10 @@ bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
   round.is_rising =
       (1 - kGoodputTolerance) * round.goodput_pps > (1 + kGoodputTolerance) * round_.goodput_pps;
   round.has_slowed = round.goodput_pps < kSlowdownFraction * baseline_pps_;
+  if (round.is_link_full()) full_link_time_ = now;
+  if (round.has_slowed) full_link_time_ = TimePoint::min();
+  round.was_link_full = get_round_duration() > kMinCycleInterval &&
+                        now < full_link_time_ + (kOscillationRounds * round.duration);
   if (kFallbackGain * round.goodput_pps < peak_pps_)
     round.collapse_time = std::min(round_.collapse_time, now);
   baseline_pps_ = round.has_slowed ? round.goodput_pps : std::midpoint(baseline_pps_, round.sustained_pps);

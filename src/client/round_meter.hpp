@@ -28,9 +28,13 @@ struct Round {
   double capacity_pps = 0;   ///< The most that the path is known to be able to receive.
   bool is_rising = false;    ///< Since the previous round.
   bool has_slowed = false;   ///< Against the last few rounds.
+  bool was_link_full =
+      false;  ///< In a recent round, if the round trip is so long that a round misses the peaks.
   TimePoint collapse_time = kNoDeadline;  ///< Since when the goodput is kFallbackGain below its recent peak.
 
-  [[nodiscard]] bool is_link_full() const { return goodput_pps >= (1 - kGoodputTolerance) * capacity_pps; }
+  [[nodiscard]] bool is_link_full() const {
+    return was_link_full || goodput_pps >= (1 - kGoodputTolerance) * capacity_pps;
+  }
   [[nodiscard]] bool has_collapsed() const { return collapse_time != kNoDeadline; }
 
   /// Is valid until RoundMeter::start_round().
@@ -59,8 +63,9 @@ class RoundMeter {
   EndpointTable* table_;
   TimePoint start_time_;
   Round round_;
-  double baseline_pps_ = 0;  ///< The smoothed goodput.
-  double peak_pps_ = 0;      ///< Follows the goodput downwards only slowly.
+  TimePoint full_link_time_ = TimePoint::min();  ///< The end of the latest round that filled the link.
+  double baseline_pps_ = 0;                      ///< The smoothed goodput.
+  double peak_pps_ = 0;                          ///< Follows the goodput downwards only slowly.
 };
 
 }  // namespace rankcast

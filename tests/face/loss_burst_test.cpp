@@ -35,6 +35,21 @@ TEST_F(LossBurstTest, HandshakeOutlastsSeventyLostHellos) {
   EXPECT_LT(network_.get_time() - testbed::kNetworkStartTime, 150ms);
 }
 
+TEST_F(LossBurstTest, HelloBackoffStartsAfterTheDenseHellos) {
+  start_loss_burst(Direction::kUplink, 82);
+  start_nodes(Role::kClient);
+  EXPECT_LT(network_.get_time() - testbed::kNetworkStartTime, 200ms);
+}
+
+TEST_F(LossBurstTest, LostFirstFeedbackIsRepeatedWithoutATimeout) {
+  start_nodes(Role::kClient, make_symmetric_link(100, 40ms));
+  network_.run_for(200ms);
+  initiator_->faces.send_interest(initiator_->face_id, {.counts = {13, 13, 13, 13, 13, 13, 13}}, 0);
+  ASSERT_TRUE(network_.run_until([&] { return initiator_->slice_count >= 1; }, 1s));
+  start_loss_burst(Direction::kUplink, 20);
+  EXPECT_TRUE(network_.run_until([&] { return initiator_->slice_count == 91; }, 145ms));
+}
+
 TEST_F(LossBurstTest, LostInterestCostsLessThanOneRoundTrip) {
   start_nodes(Role::kClient);
   network_.run_for(100ms);

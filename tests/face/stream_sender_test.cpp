@@ -25,5 +25,22 @@ TEST(StreamSenderTest, RetransmittedChunkTravelsInEveryPacketUntilItIsAcknowledg
   EXPECT_EQ(count_copies(20), 0);
 }
 
+TEST(StreamSenderTest, AcknowledgedChunkDoesNotDisplaceTheCopyOfAnEarlierOne) {
+  StreamSender sender(2 * kMaxChunkBytes);
+  const auto take_chunks = [&] {
+    size_t budget_bytes = kMaxChunkBytes;
+    return sender.take_chunks(TimePoint{1s}, 100ms, budget_bytes, 500);
+  };
+  for (int index = 0; index < 2; ++index) {
+    sender.write_record(Bytes(300));
+    take_chunks();
+  }
+  for (int index = 0; index < 3; ++index) take_chunks();
+  StreamAck ack;
+  ack.received[1] = true;
+  ASSERT_TRUE(sender.handle_ack(ack));
+  EXPECT_EQ(take_chunks().size(), 1);
+}
+
 }  // namespace
 }  // namespace rankcast

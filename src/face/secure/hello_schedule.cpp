@@ -51,10 +51,10 @@ HelloStep plan_hello_step(const HandshakeProgress& progress, Random& random) {
     return {progress.is_path_lossy ? kHelloCopyCount : 1,
             std::min(1 + ((elapsed_time - backoff_time) / 1s), kMaxHelloBackoffFactor) * probe_interval};
   }
-  if (progress.is_client && !progress.is_reconnection && elapsed_time < kDenseHelloTime)
-    return {copy_count, kDenseHelloInterval};
-  const Duration interval =
-      std::min(kMinHelloInterval + std::max(elapsed_time / 4, progress.rtt / 2), probe_interval);
+  const Duration dense_time = progress.is_client && !progress.is_reconnection ? kDenseHelloTime : 0s;
+  if (elapsed_time < dense_time) return {copy_count, kDenseHelloInterval};
+  const Duration interval = std::min(
+      kMinHelloInterval + std::max((elapsed_time - dense_time) / 4, progress.rtt / 2), probe_interval);
   const Duration spacing = kUplinkPacketTimesPerTlsRequest * progress.uplink_packet_time;
   if (copy_count * spacing > interval) return {1, std::min(spacing, kMaxHelloBackoffFactor * probe_interval)};
   return {copy_count, interval};

@@ -175,6 +175,7 @@ OpenInterest* AnswerQueue::find_interest(const SliceRun& run) {
 }
 
 bool AnswerQueue::handle_slices_delivered(const SliceRun& run) {
+  consecutive_lost_count_ = 0;
   OpenInterest* open_interest = find_interest(run);
   if (open_interest == nullptr) return false;
   uint8_t& undelivered_count = open_interest->undelivered_counts[run.stripe];
@@ -202,7 +203,8 @@ uint8_t AnswerQueue::get_spare_count(const OpenInterest& open_interest, uint8_t 
 void AnswerQueue::handle_slices_lost(const SliceRun& run) {
   OpenInterest* open_interest = find_interest(run);
   if (open_interest == nullptr) return;
-  has_lost_burst_ = has_lost_burst_ || run.count >= kMinBurstSlices;
+  consecutive_lost_count_ += run.count;
+  has_lost_burst_ = has_lost_burst_ || consecutive_lost_count_ >= kMinBurstSlices;
   if (open_interest->source->get_ranks()[run.stripe] == 0) return;  // A spare slice of a released stripe.
   uint8_t& spare_count = open_interest->spare_counts[run.stripe];
   // The spares are for lost repairs. The losses of a first transmission arrive in several reports, and would

@@ -87,6 +87,7 @@ class AnswerQueue {
   size_t queued_count_ = 0;
   uint64_t sent_count_ = 0;
   uint32_t next_serial_number_ = 0;
+  uint32_t consecutive_lost_count_ = 0;
   bool is_client_;
   bool has_lost_burst_ = false;
   bool has_been_empty_ = true;  // Since the last slice was taken.

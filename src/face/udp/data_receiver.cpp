@@ -33,7 +33,13 @@ bool DataReceiver::accept_packet(TimePoint now, const DataHeader& header, uint64
   return true;
 }
 
+bool DataReceiver::has_lost_first_feedback(TimePoint now, const ControlPacket& packet, Duration rtt) const {
+  return packet.has_queued_data && status_number_ && packet.next_sequence_number == status_number_ &&
+         *status_number_ <= first_sequence_limit_ && now - rtt > first_feedback_time_;
+}
+
 void DataReceiver::handle_sender_status(TimePoint now, const ControlPacket& packet) {
+  status_number_ = packet.next_sequence_number;
   is_sender_active_ = packet.has_queued_data;
   controller_->handle_rate_hint(packet.rate_hint_pps);
   if (!packet.next_sequence_number) return;
@@ -75,6 +81,8 @@ std::optional<Feedback> DataReceiver::take_feedback(TimePoint now) {
       std::min<double>(std::min(allowance.window_packets, kMaxWindowPackets), limited_packets));
   const uint64_t sequence_limit = loss_detector_.get_next_number() + window_packets;
   max_sequence_limit_ = std::max(max_sequence_limit_, sequence_limit);
+  if (loss_detector_.get_next_number() == 0) first_sequence_limit_ = max_sequence_limit_;
+  if (sequence_limit > first_sequence_limit_) first_feedback_time_ = std::min(first_feedback_time_, now);
   credit_refresh_number_ = loss_detector_.get_next_number() + (window_packets / 2);
   Feedback feedback = feedback_writer_.make_feedback(allowance);
   feedback.sequence_limit = sequence_limit;

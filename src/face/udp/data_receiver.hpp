@@ -27,6 +27,10 @@ class DataReceiver {
   /// Applies the sender's state from its latest Control packet.
   void handle_sender_status(TimePoint now, const ControlPacket& packet);
 
+  /// Returns whether `packet` shows that the sender still waits at its first credit, although more was
+  /// granted `rtt` ago. Call it before handle_sender_status().
+  [[nodiscard]] bool has_lost_first_feedback(TimePoint now, const ControlPacket& packet, Duration rtt) const;
+
   std::optional<LossReportFrame> take_loss_report(TimePoint now);
 
   /// Call it for each Control packet, after take_loss_report(). Returns nullopt if no request is open.
@@ -55,6 +59,9 @@ class DataReceiver {
   uint64_t lost_packet_count_ = 0;
   uint64_t max_sequence_limit_ = 0;
   uint64_t credit_refresh_number_ = 0;
+  uint64_t first_sequence_limit_ = 0;            // The highest before any Data has arrived.
+  TimePoint first_feedback_time_ = kNoDeadline;  // When that limit was first raised.
+  std::optional<uint64_t> status_number_;  // `next_sequence_number` of the sender's latest Control packet.
   FeedbackWriter feedback_writer_;
   bool is_sender_active_ = false;
   TimePoint periodic_feedback_time_;

@@ -38,7 +38,7 @@ constexpr double kTimeoutBudgetPackets = 9;
 
 // Chunk copies use at most 0.17% of the content while Data flows.
 constexpr size_t kCopyBytesPerDataPacket = 2;
-constexpr size_t kMaxCopyBytes = 600;
+constexpr size_t kMaxCopyBytes = 700;
 
 // A Control packet is up to twice as large as a Hello, and repeats may use half of a slow uplink.
 constexpr int kUplinkPacketTimesPerRepeat = 4;

@@ -49,8 +49,12 @@ bool StreamSender::handle_ack(const StreamAck& ack) {
 std::vector<StreamChunk> StreamSender::take_chunks(TimePoint now, Duration timeout, size_t& budget_bytes,
                                                    size_t extra_copy_bytes) {
   size_t first_extra_index = in_flight_.size();
-  while (first_extra_index > 0 && in_flight_[first_extra_index - 1].get_encoded_size() <= extra_copy_bytes)
-    extra_copy_bytes -= in_flight_[--first_extra_index].get_encoded_size();
+  for (; first_extra_index > 0; --first_extra_index) {
+    const Chunk& chunk = in_flight_[first_extra_index - 1];
+    const size_t copy_bytes = chunk.is_acknowledged ? 0 : chunk.get_encoded_size();
+    if (copy_bytes > extra_copy_bytes) break;
+    extra_copy_bytes -= copy_bytes;
+  }
 
   std::vector<StreamChunk> chunks;
   for (size_t index = 0; index < in_flight_.size(); ++index) {

@@ -101,7 +101,7 @@ void UdpTransport::handle_control_packet(TimePoint now, const NetworkPath& path,
   if (packet->probe_time && packet->timestamp_echo && context_->is_clock_shared(*info_))
     context_->options.probe_clock.handle_neighbor_time(now, *packet->probe_time, info_->min_rtt);
   if (packet->feedback) state_.sender.handle_feedback(now, *packet->feedback);
-  if (state_.receiver) state_.receiver->handle_sender_status(now, *packet);
+  if (state_.receiver) handle_sender_status(now, *packet);
   control_.handle_packet(now, *packet);
   if (!info_->is_outgoing && path != info_->path &&
       path_validator_.validate_path(path, packet->path_response, context_->secure_random)) {
@@ -113,6 +113,15 @@ void UdpTransport::handle_control_packet(TimePoint now, const NetworkPath& path,
       state_.end_with_error(FaceDropReason::kProtocolViolation);
   }
   state_.has_ended = state_.has_ended || packet->is_close;
+}
+
+void UdpTransport::handle_sender_status(TimePoint now, const ControlPacket& packet) {
+  if (state_.repeats.has_budget() && !state_.repeats.is_in_series() &&
+      state_.receiver->has_lost_first_feedback(now, packet, state_.rtt.get_smoothed())) {
+    state_.repeats.record_loss(now);
+    control_.schedule_packet(now, PacketUrgency::kRedundant);
+  }
+  state_.receiver->handle_sender_status(now, packet);
 }
 
 void UdpTransport::handle_challenge(TimePoint now, Duration rtt) {

@@ -51,6 +51,7 @@ class UdpTransport final : public Transport {
 
  private:
   DataReceiver& get_receiver();
+  void handle_sender_status(TimePoint now, const ControlPacket& packet);
   void count_received_bytes(size_t size_bytes);
   void record_response(TimePoint now);
   void add_rtt_sample(TimePoint now, Duration rtt);
