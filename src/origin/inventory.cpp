@@ -179,6 +179,26 @@ std::vector<Inventory::Removal> Inventory::plan_upload_removals(const std::strin
   return plan_removals(uploads);
 }
 
+void Inventory::remove_orphaned_contents() {
+  std::set<ContentId> content_ids = contents_with_files_;
+  std::erase_if(content_ids, std::bind_front(&Inventory::has_entry, this));
+  const Catalog& catalog = routing_->get_catalog();
+  for (const std::string& name : catalog.list_names()) {
+    const std::optional<Vote> vote = catalog.find_pending_vote(name);
+    if (vote && vote->proposal.get_manifest() != nullptr)
+      content_ids.erase(vote->proposal.get_manifest()->content_id);
+    for (const auto& manifest : catalog.get_records(name).list_manifests())
+      content_ids.erase(manifest->content_id);
+  }
+  std::vector<Removal> removals;
+  removals.reserve(content_ids.size());
+  for (const ContentId& content_id : content_ids) {
+    spdlog::info("deleting the content {}, which no record names", to_string(content_id));
+    removals.push_back({std::make_shared<const Manifest>(Manifest{.content_id = content_id}), true});
+  }
+  if (!removals.empty()) apply_removals(removals);
+}
+
 std::vector<Inventory::Removal> Inventory::plan_removals(const std::vector<Entry*>& entries) const {
   std::vector<Removal> removals;
   std::map<ContentId, size_t> selected_counts;
@@ -401,6 +421,8 @@ InventorySummary Inventory::get_summary() const {
     if (entry->held_record) ++summary.publication_count;
     if (!entry->record) ++summary.upload_count;
   }
+  summary.upload_count += std::ranges::count_if(
+      contents_with_files_, [this](const ContentId& content_id) { return !has_entry(content_id); });
   for (const ContentId& content_id : list_served_contents())
     summary.content_bytes +=
         get_served_generations(content_id).count_bytes(find_served_manifest(content_id)->size_bytes);

@@ -9,7 +9,7 @@ namespace rankcast {
 
 struct InventorySummary {
   uint64_t publication_count = 0;  ///< Those whose content the store holds.
-  uint64_t upload_count = 0;
+  uint64_t upload_count = 0;       ///< Includes the contents that have only files.
   uint64_t tombstone_count = 0;
   uint64_t content_bytes = 0;  ///< Of the contents that are served.
 };
@@ -72,6 +72,9 @@ class Inventory {
   [[nodiscard]] std::vector<Removal> plan_upload_removals(const std::string& name_prefix) const;
   void apply_removals(const std::vector<Removal>& removals,
                       std::function<void(const Result<>&)> completion = log_store_error);
+
+  /// Deletes the content files that neither an entry nor an unfinished vote names.
+  void remove_orphaned_contents();
 
   /// Reads all records from disk, and writes the lost or corrupt ones again.
   void repair_records() { writer_->repair_records(); }

@@ -172,8 +172,17 @@ class OriginNode::Implementation final : public RoutingDelegate,
     return inventory_.set_stalled_contents(server_.list_stalled_contents()) ? now : deadline;
   }
 
+  /// A backup can have the files of a content, and the records from after its unpublish. If changes may be
+  /// lost, a router can still return the record of such files.
+  void remove_restored_orphans() {
+    if (!may_have_orphans_ || membership_.get_status().state != VoterState::kCurrent) return;
+    may_have_orphans_ = false;
+    if (!membership_.may_have_lost_changes()) inventory_.remove_orphaned_contents();
+  }
+
   [[nodiscard]] size_t get_backlog() const {
-    return replicator_.get_backlog() + verifier_.get_remaining_count() + releases_.count_missing_keys();
+    return replicator_.get_backlog() + verifier_.get_remaining_count() + releases_.count_missing_keys() +
+           scrubber_.list_postponed_repairs().size();
   }
 
   OriginOptions options_;
@@ -199,6 +208,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   UploadService uploads_;
   PublishService publish_service_;
   GenerationServer server_;
+  bool may_have_orphans_ = store_.get_record_files().has_unverified_content();
   bool has_new_vote_request_ = false;
   TimePoint poll_time_;
   TimePoint last_vote_time_ = TimePoint::min();
@@ -240,6 +250,7 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint deadline = std::min({node.routing_.poll(now), node.writer_.poll(now),
                                        node.membership_.poll(now, node.options_.get_unix_time(now)),
                                        node.releases_.poll(now), node.switches_.poll(now)});
+  node.remove_restored_orphans();
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),
                    node.replicator_.poll(now), node.transfers_.poll(now), node.poll_server(now),
@@ -291,6 +302,8 @@ nlohmann::json OriginNode::get_status() const {
   std::vector<std::string> damaged_contents;
   for (const ContentId& content_id : node.inventory_.get_damaged_contents())
     damaged_contents.push_back(to_string(content_id));
+  for (const ContentId& content_id : node.scrubber_.list_postponed_repairs())
+    damaged_contents.push_back(to_string(content_id));
   nlohmann::json status = node.routing_.get_status();
   status["role"] = "origin";
   status["store"] = {{"id", to_string(node.store_.get_id())},
@@ -329,8 +342,9 @@ void OriginNode::collect_metrics(MetricList& metrics) const {
   metrics.add_gauge("rankcast_store_unreadable_records",
                     "Records without a readable copy that the other origins have not supplied yet.",
                     node.writer_.get_lost_file_count());
-  metrics.add_gauge("rankcast_store_damaged_contents", "Contents with damage that is not repaired yet.",
-                    node.inventory_.get_damaged_contents().size());
+  metrics.add_gauge(
+      "rankcast_store_damaged_contents", "Contents with damage that is not repaired yet.",
+      node.inventory_.get_damaged_contents().size() + node.scrubber_.list_postponed_repairs().size());
   const VoterStatus voter = node.membership_.get_status();
   metrics.add_gauge("rankcast_origin_voting", "1 if the origin has caught up and votes, otherwise 0.",
                     voter.state == VoterState::kCurrent ? 1 : 0);

@@ -32,6 +32,16 @@ void Scrubber::resume_repairs() {
   });
 }
 
+std::vector<ContentId> Scrubber::list_postponed_repairs() const {
+  const auto is_published = [](const Inventory::Entry& entry) { return entry.record && entry.is_complete; };
+  std::vector<ContentId> content_ids;
+  for (const auto& [content_id, error] : marked_contents_) {
+    if (!inventory_->get_generations(content_id, is_published).get_ranges().empty())
+      content_ids.push_back(content_id);
+  }
+  return content_ids;
+}
+
 TimePoint Scrubber::poll(TimePoint now) {
   resume_repairs();
   if (options_.bytes_per_second == 0) return kNoDeadline;

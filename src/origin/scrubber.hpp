@@ -26,6 +26,9 @@ class Scrubber {
     marked_contents_.emplace(content_id, error);
   }
 
+  /// Returns the stored contents whose repair waits for the trust in their key, or for a durable record.
+  [[nodiscard]] std::vector<ContentId> list_postponed_repairs() const;
+
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
   void collect_metrics(MetricList& metrics) const;

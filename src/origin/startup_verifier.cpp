@@ -62,6 +62,10 @@ bool StartupVerifier::verify_content(TimePoint now, const ContentId& content_id)
     const CopyVerifier::Damage damage = *std::exchange(verifier_, nullptr)->get_damage();
     // Otherwise an unpublish has erased the generation in the meantime.
     if (get_held_generations(content_id).contains(damage.index)) {
+      if (!inventory_->find_served_manifest(content_id)) {
+        spdlog::error("{} is damaged, and can be repaired only while its key is trusted: {}",
+                      inventory_->find_manifest(content_id)->name, damage.error.message);
+      }
       scrubber_->report_damage(content_id, damage.error);
       damaged_ids_.insert(content_id);
       return true;

@@ -62,10 +62,12 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
     witness_proof_ = restore_detector_.load_witness(
         witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
   }
-  has_unverified_content_ = !is_missing(get_unverified_marker_path(store_directory_)) ||
-                            (!restore_detector_.is_intact() && !file_names->empty());
-  needs_unverified_marker_ = has_unverified_content_ && !restore_detector_.is_intact();
-  if (!restore_detector_.is_intact() || *record_count_change != 0) {
+  const bool is_restored = !restore_detector_.is_intact() ||
+                           restore_detector_.has_restored_file(get_content_directory(store_directory_));
+  has_unverified_content_ =
+      !is_missing(get_unverified_marker_path(store_directory_)) || (is_restored && !file_names->empty());
+  needs_unverified_marker_ = has_unverified_content_ && is_restored;
+  if (is_restored || *record_count_change != 0) {
     // Without room for the markers the origin can still serve, and its next start detects the same.
     std::ignore = run_with_spare_files([&] { return replace_marker(*record_count_change); }, kSpareFileCount);
   }

@@ -51,6 +51,24 @@ Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint,
   return record_count_change;
 }
 
+bool RestoreDetector::has_restored_file(const std::filesystem::path& directory) const {
+  const auto list_statuses = [this](const std::filesystem::path& path) {
+    std::vector<FileStatus> statuses;
+    for (const std::string& file_name :
+         file_system_->list_directory(path).value_or(std::vector<std::string>())) {
+      if (const auto status = file_system_->get_status(path / file_name).value_or(std::nullopt))
+        statuses.push_back(*status);
+    }
+    return statuses;
+  };
+  int64_t marker_time_ns = 0;
+  for (const FileStatus& status : list_statuses(directory_))
+    marker_time_ns = std::max(marker_time_ns, status.change_time_ns);
+  return std::ranges::any_of(list_statuses(directory), [&](const FileStatus& status) {
+    return status.change_time_ns > marker_time_ns && status.modification_time_ns <= marker_time_ns;
+  });
+}
+
 Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
   const auto old_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(old_names);

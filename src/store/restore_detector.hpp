@@ -24,6 +24,10 @@ class RestoreDetector {
   [[nodiscard]] bool is_intact() const { return is_intact_; }
   [[nodiscard]] const Digest& get_fingerprint() const { return fingerprint_; }
 
+  /// Returns whether a file of `directory` has been put back, with its earlier modification time, since the
+  /// last marker. `rsync` does that, and skips the markers if they equal those of the backup.
+  [[nodiscard]] bool has_restored_file(const std::filesystem::path& directory) const;
+
   /// Call it after a record is written and before that is acknowledged, and before a record is removed.
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
