@@ -13,4 +13,5 @@ replaces the file otherwise. `commit` exits 6 while the newest record is damaged
 **Cost.** One signature check for each load. With a damaged record, the fetch exits 3 if an outdated router answers first, although another one is current. Only
 the directory that a fetch writes supplies such a lower bound.
 
-**Tests.** The case.
+**Tests.** The case. It also covers `unreadable_channel_record_blocks_updates`, which an independent model tester (clients and libraries) found at the same
+time.

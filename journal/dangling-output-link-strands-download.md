@@ -11,4 +11,5 @@ fetch of a single file replaced the link.
 
 **Cost.** A single file no longer replaces a dangling link.
 
-**Tests.** The case.
+**Tests.** The case. It also covers `preload_beside_dangling_link_is_never_deleted` and `dangling_link_is_replaced_by_file`, which an independent model tester
+(clients and libraries) found at the same time.

@@ -10,4 +10,5 @@ Case `deleted_output_displaces_published_backups`, a lead of an independent mode
 
 **Cost.** It hashes those backups once.
 
-**Tests.** The case.
+**Tests.** The case. It also covers `reinstallation_keeps_backups_as_displaced`, which an independent model tester (clients and libraries) found at the same
+time.

@@ -164,8 +164,11 @@ Result<> save_channel_record(FileSystem& file_system, const std::filesystem::pat
   }
   if (result) result = write_record_file(file_system, directory, record);
   if (!result) {
-    return make_error(ErrorCode::kIo, "cannot save the version of the channel {} (--state-directory): {}",
-                      record.get_name(), result.error().message);
+    auto error =
+        make_error(ErrorCode::kIo, "cannot save the version of the channel {} (--state-directory): {}",
+                   record.get_name(), result.error().message);
+    error.value().file_cause = result.error().file_cause;
+    return error;
   }
   for (const std::filesystem::path& path : files.damaged_paths) std::ignore = file_system.remove_file(path);
   for (const NameRecord& other : files.records) {

@@ -55,6 +55,9 @@ class FetchJob final : private FetchOutputListener {
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                    GenerationIndex index) override;
   void look_up_name(const std::string& name, const RecordHandler& handler) override;
+  [[nodiscard]] uint64_t get_sequence_number() const override {
+    return resolver_->get_resolution().sequence_number;
+  }
   void request_hash_page(GenerationIndex index) override;
   [[nodiscard]] size_t get_window_size() const override { return consumer_->get_max_active_generations(); }
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;

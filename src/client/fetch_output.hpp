@@ -59,6 +59,9 @@ class FetchOutputListener {
     handler({}, nullptr);
   }
 
+  /// Returns the sequence number of the record that has supplied the current content, or 0 if it is unknown.
+  [[nodiscard]] virtual uint64_t get_sequence_number() const { return 0; }
+
   /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
   [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }
 

@@ -88,13 +88,28 @@ Result<StagingArea> StagingArea::open(FileSystem& file_system, const std::filesy
   return area;
 }
 
-bool StagingArea::has_data_file(FileSystem& file_system, const std::filesystem::path& output_path) {
+std::vector<std::filesystem::path> StagingArea::list_data_paths(FileSystem& file_system,
+                                                                const std::filesystem::path& output_path) {
   StagingArea area(file_system, output_path);
   area.is_private_ = true;
   area.data_path_ = make_private_path(output_path, 0);
-  return std::ranges::any_of(area.list_other_data_files(), [&](const std::filesystem::path& path) {
-    return file_system.get_link_status(path).value_or(FileStatus()).has_value();
-  });
+  return area.list_other_data_files();
+}
+
+bool StagingArea::has_data_file(FileSystem& file_system, const std::filesystem::path& output_path) {
+  return std::ranges::any_of(list_data_paths(file_system, output_path),
+                             [&](const std::filesystem::path& path) {
+                               return file_system.get_link_status(path).value_or(FileStatus()).has_value();
+                             });
+}
+
+Result<> StagingArea::remove_unlocked_data_files(FileSystem& file_system,
+                                                 const std::filesystem::path& output_path) {
+  for (const std::filesystem::path& path : list_data_paths(file_system, output_path)) {
+    const auto file = file_system.open_replacement_file(path, OpenMode::kReadWrite, {});
+    if (file && (*file)->try_lock().value_or(true)) RANKCAST_RETURN_IF_ERROR(file_system.remove_file(path));
+  }
+  return {};
 }
 
 Result<bool> StagingArea::open_shared_file() {

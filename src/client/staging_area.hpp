@@ -32,6 +32,10 @@ class StagingArea {
   /// Returns whether a fetch has left or is writing a data file for the output. It creates none.
   static bool has_data_file(FileSystem& file_system, const std::filesystem::path& output_path);
 
+  /// Removes the data files that no fetch has locked. Unlike open(), it accepts a directory as the output.
+  static Result<> remove_unlocked_data_files(FileSystem& file_system,
+                                             const std::filesystem::path& output_path);
+
   /// Returns the size of the data file at the time of open().
   [[nodiscard]] uint64_t get_initial_size() const { return initial_size_bytes_; }
 
@@ -67,6 +71,9 @@ class StagingArea {
 
  private:
   StagingArea(FileSystem& file_system, const std::filesystem::path& output_path);
+
+  static std::vector<std::filesystem::path> list_data_paths(FileSystem& file_system,
+                                                            const std::filesystem::path& output_path);
 
   /// Returns false if the file system has no locks.
   Result<bool> open_shared_file();

@@ -13,7 +13,12 @@ namespace rankcast {
 std::optional<uint64_t> get_usable_bytes(const struct statfs& volume) {
   // A file system of unknown capacity reports 0 blocks.
   if (volume.f_blocks == 0) return std::nullopt;
-  return (::geteuid() == 0 ? volume.f_bfree : volume.f_bavail) * volume.f_frsize;
+  if (::geteuid() != 0) return volume.f_bavail * volume.f_frsize;
+  // ext4 keeps 2% of its blocks from root too, at most 4,096. `f_blocks` omits the metadata, hence 2.5%.
+  const uint64_t reserved_count =
+      volume.f_type == EXT4_SUPER_MAGIC ? std::min<uint64_t>(volume.f_blocks / 40, 4096) : 0;
+  const uint64_t free_count = volume.f_bfree - std::min<uint64_t>(volume.f_bfree, reserved_count);
+  return std::max<uint64_t>(free_count, volume.f_bavail) * volume.f_frsize;
 }
 
 Result<> reserve_file_space(int descriptor, const std::filesystem::path& path, uint64_t size_bytes) {

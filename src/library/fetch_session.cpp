@@ -63,6 +63,13 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   if (options.mode != Mode::kVerify && options.mode != Mode::kEstimate)
     resolve.save_channel_record =
         std::bind_front(save_channel_record, std::ref(file_system), directories.front());
+  if ((options.mode == Mode::kInstall || options.mode == Mode::kStage) && options.state_directory.empty()) {
+    resolve.save_channel_record = [&file_system, save_record = resolve.save_channel_record,
+                                   path = remove_trailing_separator(
+                                       resolve_output_path(options.output_path))](const NameRecord& record) {
+      return write_with_preload_space(file_system, path, [&] { return save_record(record); });
+    };
+  }
   return resolve;
 }
 
@@ -98,8 +105,7 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   output_ = unwrap_result(make_output(options));
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
-    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, std::nullopt) &&
-        sequence_number > read_staged_sequence_number(file_system_, changed_output_path_))
+    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, sequence_number, std::nullopt))
       std::ignore =
           remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
   };
@@ -159,19 +165,21 @@ FetchSession::~FetchSession() try {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
-bool FetchSession::is_staged_version_replaced(const Manifest* manifest,
+bool FetchSession::is_staged_version_replaced(const Manifest* manifest, uint64_t sequence_number,
                                               const std::optional<ContentReference>& withdrawn) {
   const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
   return staged &&
          ((withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
-          (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged));
+          (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged &&
+           sequence_number >= read_staged_sequence_number(file_system_, changed_output_path_)));
 }
 
 void FetchSession::check_staged_version(const FetchNode& node) {
   if (changed_output_path_.empty()) return;
   const bool is_successful = node.get_result()->has_value();
   if (is_successful && mode_ == Mode::kStage) return;
-  if (is_staged_version_replaced(node.get_resolution().manifest.get(), node.find_withdrawn_reference())) {
+  if (is_staged_version_replaced(node.get_resolution().manifest.get(), node.get_resolution().sequence_number,
+                                 node.find_withdrawn_reference())) {
     // The next fetch resumes an unfinished download of the new build.
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
                                                                        : RemovalScope::kStagingRecords;
@@ -187,7 +195,7 @@ void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
   if (changed_output_path_.empty() || !resolution.is_waiting) return;
   const std::pair records(resolution.manifest, node.find_withdrawn_reference());
   if (records == checked_records_) return;
-  if (!is_staged_version_replaced(records.first.get(), records.second) ||
+  if (!is_staged_version_replaced(records.first.get(), resolution.sequence_number, records.second) ||
       remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
     checked_records_ = records;
 }

@@ -40,7 +40,8 @@ class FetchSession {
   void check_staged_version_during_wait(const FetchNode& node);
 
   /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again.
-  bool is_staged_version_replaced(const Manifest* manifest, const std::optional<ContentReference>& withdrawn);
+  bool is_staged_version_replaced(const Manifest* manifest, uint64_t sequence_number,
+                                  const std::optional<ContentReference>& withdrawn);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;

@@ -12,20 +12,6 @@ tl::unexpected<Error> make_mixed_versions_error(const std::filesystem::path& out
                     output_path.string(), cause);
 }
 
-/// After the user has removed the output. A sweep displaces the other backups, which can be the user's files.
-void remove_published_backups(FileSystem& file_system, const StagingLocations& locations,
-                              const CommitPlan& plan) {
-  const StagingLocation location = locations.get_state_backup_location();
-  if (file_system.read_link(location.directory)) return;
-  for (const Removal& removal : plan.removals) {
-    const std::filesystem::path path = location.get_path(get_backup_name(removal.path));
-    const std::optional<FileStatus> status = file_system.get_link_status(path).value_or(std::nullopt);
-    if (status && removal.reason != RemovalReason::kDisplaced &&
-        read_entry_content(file_system, path, *status) == removal.content)
-      std::ignore = file_system.remove_file(path);
-  }
-}
-
 }  // namespace
 
 DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& locations,
@@ -135,9 +121,40 @@ Result<> DirectoryCommit::check_attached_volumes() {
   return {};
 }
 
+Result<> DirectoryCommit::check_kept_files() {
+  PathInspector inspector(*file_system_, plan_->root);
+  const auto marker = inspector.get_status(kUpdateMarkerName);
+  RANKCAST_RETURN_IF_ERROR(marker);
+  PathList new_links;
+  size_t kept_count = 0;
+  size_t missing_count = 0;
+  for (const TreeEntry& entry : index_->files.get_entries()) {
+    if (plan_->entries[index_->files.get_entry_index(entry)].action != EntryAction::kKeep) continue;
+    const auto status = inspector.get_status(entry.get_path());
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (entry.type == EntryType::kDirectory) {
+      if (*status && (*status)->is_symbolic_link) new_links.insert(entry.get_path());
+      continue;
+    }
+    ++kept_count;
+    if (*status) continue;
+    ++missing_count;
+    for (std::string_view path = entry.directory; !path.empty(); path = get_parent_path(path)) {
+      if (new_links.contains(path))
+        return make_mixed_versions_error(state_->get_output_path(),
+                                         fmt::format("{} has since become a link", path));
+    }
+  }
+  // The other phases start or end without the marker, and one missing file does not show a removed output.
+  const size_t min_count = phase_ == CommitPhase::kInstalling ? 1 : 2;
+  if (*marker || kept_count < min_count || missing_count < kept_count) return {};
+  return make_mixed_versions_error(state_->get_output_path(), "its unchanged files have been removed");
+}
+
 Result<RecoveryAction> DirectoryCommit::recover_commit(CommitPhase phase) {
   phase_ = phase;
   RANKCAST_RETURN_IF_ERROR(check_attached_volumes());
+  if (phase != CommitPhase::kCommitted) RANKCAST_RETURN_IF_ERROR(check_kept_files());
   // The user can have edited an old file since the interruption. If the log cannot record that, only a
   // repeated rollback mistakes the edit for a damaged backup.
   if (phase == CommitPhase::kRemoving && update_removals(Verification::kAfterRecovery) == true)
@@ -396,6 +413,19 @@ Result<std::optional<StoredCommit>> read_stored_commit(const StateDirectory& sta
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return std::nullopt;  // The user has removed the output.
   return commit;
+}
+
+void remove_published_backups(FileSystem& file_system, const StagingLocations& locations,
+                              const CommitPlan& plan) {
+  const StagingLocation location = locations.get_state_backup_location();
+  if (file_system.read_link(location.directory)) return;
+  for (const Removal& removal : plan.removals) {
+    const std::filesystem::path path = location.get_path(get_backup_name(removal.path));
+    const std::optional<FileStatus> status = file_system.get_link_status(path).value_or(std::nullopt);
+    if (status && removal.reason != RemovalReason::kDisplaced &&
+        read_entry_content(file_system, path, *status) == removal.content)
+      std::ignore = file_system.remove_file(path);
+  }
 }
 
 Result<RecoveryAction> recover_directory(const StateDirectory& state, StagingLocations& locations) {

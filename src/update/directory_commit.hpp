@@ -48,6 +48,9 @@ class DirectoryCommit {
   Result<> adopt_new_output();
 
   Result<> check_attached_volumes();
+
+  /// Fails with ErrorCode::kConflict if the user has taken the unchanged files out of the recovery's reach.
+  Result<> check_kept_files();
   [[nodiscard]] std::vector<size_t> list_unsynced_entries() const;
   Result<> sync_entries(std::span<const size_t> indexes, Verification verification);
   Result<> sync_all_entries();
@@ -65,6 +68,11 @@ class DirectoryCommit {
 
 /// Reads the log of `state` in `phase`, and sets the root of its plan. Returns nullopt if the log is damaged.
 Result<std::optional<StoredCommit>> read_stored_commit(const StateDirectory& state, CommitPhase phase);
+
+/// Precedes the removal of a log that no recovery can use. A sweep displaces the other backups, which can be
+/// the user's files.
+void remove_published_backups(FileSystem& file_system, const StagingLocations& locations,
+                              const CommitPlan& plan);
 
 /// Calls DirectoryCommit::recover_commit() if `state` has an unfinished commit. The error is
 /// ErrorCode::kConflict if only a fetch can make the output whole.

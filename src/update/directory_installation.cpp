@@ -18,7 +18,8 @@ class DirectoryInstallation final : public Installation {
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
         requested_name_(std::move(requested_name)),
-        defers_commit_(defers_commit) {}
+        defers_commit_(defers_commit),
+        was_link_(is_output_link()) {}
 
   void adopt_product(const std::string& key) override { adopted_key_ = key; }
 
@@ -177,7 +178,18 @@ class DirectoryInstallation final : public Installation {
   }
 
  private:
+  [[nodiscard]] bool is_output_link() const {
+    return file_system_->get_link_status(output_path_)
+        .value_or(std::nullopt)
+        .value_or(FileStatus())
+        .is_symbolic_link;
+  }
+
   [[nodiscard]] Result<bool> has_output() const {
+    // Other commands resolve the link, and so use the lock and the records beside its target.
+    if (!was_link_ && is_output_link())
+      return make_error(ErrorCode::kIo, "cannot write {}: it has become a link during the fetch",
+                        output_path_.string());
     const auto status = file_system_->get_status(output_path_);
     RANKCAST_RETURN_IF_ERROR(status);
     RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
@@ -197,8 +209,15 @@ class DirectoryInstallation final : public Installation {
       if (action.error().code != ErrorCode::kConflict) return tl::unexpected(action.error());
       // From here on, only the marker shows that the output is not whole.
       RANKCAST_RETURN_IF_ERROR(create_update_marker(*file_system_, output_path_));
-      if (const auto commit = read_stored_commit(*state_, CommitPhase::kRestoring).value_or(std::nullopt))
+      const CommitPhase phase = CommitLog(*file_system_, state_->get_path())
+                                    .find_phase()
+                                    .value_or(std::nullopt)
+                                    .value_or(CommitPhase::kStaged);
+      if (const auto commit =
+              read_stored_commit(*state_, std::max(phase, CommitPhase::kRestoring)).value_or(std::nullopt)) {
         RANKCAST_RETURN_IF_ERROR(write_mixed_product(*state_, commit->plan.product_keys));
+        remove_published_backups(*file_system_, *locations_, commit->plan);
+      }
     }
     auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
     RANKCAST_RETURN_IF_ERROR(commit);
@@ -323,6 +342,7 @@ class DirectoryInstallation final : public Installation {
   std::filesystem::path output_path_;
   std::string requested_name_;
   bool defers_commit_;
+  bool was_link_;
   std::optional<std::string> adopted_key_;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;

@@ -29,8 +29,10 @@ class PreloadOutput final : public FileOutput {
     is_reading_ = false;
     progress_ = {.content_hash = manifest->content_hash};
     next_sync_time_ = now + kStagingSyncInterval;
-    tasks_.cancel_tasks(now, [this, manifest = std::move(manifest)](TimePoint /*now*/) {
+    tasks_.cancel_tasks(now, [this, manifest = std::move(manifest),
+                              sequence_number = listener.get_sequence_number()](TimePoint /*now*/) {
       is_reading_ = true;
+      sequence_number_ = sequence_number;
       fetcher_.emplace(tasks_, *listener_);
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
@@ -76,6 +78,8 @@ class PreloadOutput final : public FileOutput {
   }
 
   void remove_unused_staging() override {
+    if (previous_preload_ && previous_preload_->version != store_->get_version())
+      std::ignore = store_->restore_version(*previous_preload_);
     if (lock_) std::exchange(lock_, nullptr)->remove_files();
   }
 
@@ -102,19 +106,21 @@ class PreloadOutput final : public FileOutput {
       auto lock = StateDirectory::lock_preload(*file_system_, output_path_);
       RANKCAST_RETURN_IF_ERROR(lock);
       lock_ = std::move(*lock);
+      store_->set_directory(StateDirectory::get_preload_directory(*file_system_, output_path_));
     }
     store_->open_existing_contents();
-    const ContentReference stored = store_->get_version();
+    const PreloadSource source = store_->get_source();
+    const ContentReference& stored = source.version;
     const std::string& name = pack_.content->name;
     // Under embargo, only the names are known. An earlier release has not stored the channel.
-    const std::string stored_channel = store_->read_requested_name();
+    const std::string& stored_channel = source.requested_name;
     const bool is_same_product = stored.name.empty() || stored.content_id == pack_.content->content_id ||
                                  get_parent_path(stored.name) == get_parent_path(name) ||
                                  are_numbered_alike(stored.name, name) || stored_channel.empty() ||
                                  stored_channel == requested_name_;
     if (!previous_preload_ && stored.content_id && stored.content_id != pack_.content->content_id)
-      previous_preload_ = {stored, stored_channel};
-    other_product_ = is_same_product ? std::nullopt : std::optional(stored);
+      previous_preload_ = source;
+    other_product_ = is_same_product ? std::nullopt : std::optional(source);
     return {};
   }
 
@@ -124,24 +130,27 @@ class PreloadOutput final : public FileOutput {
       begin_version();
       return;
     }
-    listener_->look_up_name(other_product_->name, [this, other = *other_product_](
-                                                      TimePoint /*now*/, const RecordPointer& record) {
-      if (record && other.content_id && !record->has_content(*other.content_id)) {
-        begin_version();
-        return;
-      }
-      const auto error =
-          make_error(ErrorCode::kIo,
-                     "{} is preloaded for {}, and is another product than {}; install or discard it first",
-                     other.name, output_path_.string(), pack_.content->name);
-      tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return Result<>(error); }, {});
-    });
+    listener_->look_up_name(
+        other_product_->version.name,
+        [this, other = *other_product_](TimePoint /*now*/, const RecordPointer& record) {
+          if (record && other.is_replaced_by(*record)) {
+            begin_version();
+            return;
+          }
+          const auto error = make_error(
+              ErrorCode::kIo,
+              "{} is preloaded for {}, and is another product than {}; install or discard it first",
+              other.version.name, output_path_.string(), pack_.content->name);
+          tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return Result<>(error); }, {});
+        });
   }
 
   void begin_version() {
     tasks_.run_task(
         DiskQueue::kScanAndCommit,
-        [this] { return store_->begin_version(get_reference(*pack_.content), requested_name_); },
+        [this] {
+          return store_->begin_version({get_reference(*pack_.content), requested_name_, sequence_number_});
+        },
         [this](TimePoint /*now*/) { plan_download(); });
   }
 
@@ -227,11 +236,10 @@ class PreloadOutput final : public FileOutput {
   Result<> free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation) {
     std::set<ContentId> content_ids;
     for (const auto& [key, pack] : raw_packs_) content_ids.insert(key.first);
-    Result<> result =
-        store_->check_free_space(missing_bytes, installation, store_->count_unused_bytes(content_ids));
-    const auto previous = std::exchange(previous_preload_, std::nullopt);
-    if (!result && previous) std::ignore = store_->restore_version(previous->first, previous->second);
-    return result.and_then([&] { return store_->remove_unused_contents(content_ids); });
+    RANKCAST_RETURN_IF_ERROR(
+        store_->check_free_space(missing_bytes, installation, store_->count_unused_bytes(content_ids)));
+    previous_preload_.reset();
+    return store_->remove_unused_contents(content_ids);
   }
 
   void fetch_generations() {
@@ -256,9 +264,10 @@ class PreloadOutput final : public FileOutput {
   std::string requested_name_;
   std::shared_ptr<PreloadStore> store_;
   std::shared_ptr<StateLock> lock_;
-  std::optional<ContentReference> other_product_;
-  /// The version and the requested name that begin_version() has replaced, while its contents are complete.
-  std::optional<std::pair<ContentReference, std::string>> previous_preload_;
+  std::optional<PreloadSource> other_product_;
+  /// What begin_version() replaces, while its contents are complete. A failure restores it.
+  std::optional<PreloadSource> previous_preload_;
+  uint64_t sequence_number_ = 0;
   TimePoint next_sync_time_ = kNoDeadline;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;

@@ -37,7 +37,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     });
     // Another command can have changed the preload while this fetch has waited. A preload opens it under its
     // lock.
-    if (role_ != PreloadRole::kPreload) store_->open_existing_contents();
+    if (role_ != PreloadRole::kPreload) reopen_store();
     output_->begin_content(now, manifest_, *this);
   }
 
@@ -79,6 +79,12 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     bool is_optional = false;
   };
 
+  /// The state directory moves if a disk is mounted at the output.
+  void reopen_store() {
+    store_->set_directory(StateDirectory::get_preload_directory(*file_system_, output_path_));
+    store_->open_existing_contents();
+  }
+
   /// Returns false while a preload runs, or if `should_remove` does under the lock.
   bool remove_store(const std::function<bool()>& should_remove) {
     const auto lock = StateDirectory::lock_existing_preload(*file_system_, output_path_);
@@ -92,7 +98,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   /// It reads the store again, because another command can have replaced its version.
   bool is_store_obsolete() {
     if (obsolete_versions_.empty()) return false;
-    store_->open_existing_contents();
+    reopen_store();
     const ContentReference version = store_->get_version();
     return version.content_id &&
            std::ranges::any_of(obsolete_versions_, [&](const ContentReference& reference) {
@@ -130,6 +136,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   void look_up_name(const std::string& name, const RecordHandler& handler) override {
     listener_->look_up_name(name, handler);
   }
+  [[nodiscard]] uint64_t get_sequence_number() const override { return listener_->get_sequence_number(); }
+
   [[nodiscard]] bool is_generation_local(const GenerationKey& key) const override {
     return store_->has_generation(key);
   }
@@ -152,10 +160,11 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
       listener_->handle_output_verified(now);
       return;
     }
-    listener_->look_up_name(version.name, [this, version](TimePoint time, const RecordPointer& record) {
-      if (record && !record->has_content(*version.content_id)) obsolete_versions_.push_back(version);
-      listener_->handle_output_verified(time);
-    });
+    listener_->look_up_name(
+        version.name, [this, source = store_->get_source()](TimePoint time, const RecordPointer& record) {
+          if (record && source.is_replaced_by(*record)) obsolete_versions_.push_back(source.version);
+          listener_->handle_output_verified(time);
+        });
   }
 
   void handle_output_result(TimePoint now, Result<> result) override {

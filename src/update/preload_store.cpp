@@ -1,6 +1,9 @@
 #include "update/preload_store.hpp"
 
+#include <charconv>
+
 #include "base/whole_files.hpp"
+#include "content/name_record.hpp"
 
 namespace rankcast {
 namespace {
@@ -11,7 +14,15 @@ constexpr const char* kVersionExtension = ".version";
 constexpr const char* kNameFileName = "name";
 constexpr const char* kRequestedNameFileName = "requested-name";
 
+/// It holds the version, a space and the number, because an earlier release replaces only the file `name`.
+constexpr const char* kSequenceFileName = "sequence-number";
+
 }  // namespace
+
+bool PreloadSource::is_replaced_by(const NameRecord& record) const {
+  return version.content_id && !record.has_content(*version.content_id) &&
+         record.sequence_number >= sequence_number;
+}
 
 std::vector<std::filesystem::path> PreloadStore::list_files() const {
   std::vector<std::filesystem::path> paths;
@@ -22,8 +33,8 @@ std::vector<std::filesystem::path> PreloadStore::list_files() const {
 }
 
 std::filesystem::path PreloadStore::get_path(const ContentId& content_id) const {
-  return directory_ /
-         (to_string(content_id) + (content_id == version_.content_id ? kVersionExtension : ".referenced"));
+  return directory_ / (to_string(content_id) +
+                       (content_id == source_.version.content_id ? kVersionExtension : ".referenced"));
 }
 
 // Its stem is no content ID.
@@ -43,7 +54,7 @@ std::shared_ptr<PreloadFile> PreloadStore::find_file(const ContentId& content_id
 
 void PreloadStore::open_existing_contents() {
   const std::scoped_lock lock(mutex_);
-  version_ = {};
+  source_ = {};
   files_.clear();
   earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) {
@@ -53,17 +64,21 @@ void PreloadStore::open_existing_contents() {
     files_[*content_id] = std::make_shared<PreloadFile>(
         *file, file_system_->open_file(get_table_path(*content_id), OpenMode::kRead).value_or(nullptr));
     earlier_ids_.insert(*content_id);
-    if (path.extension() == kVersionExtension) version_.content_id = *content_id;
+    if (path.extension() == kVersionExtension) source_.version.content_id = *content_id;
   }
   if (files_.empty()) return;
-  const auto reference = parse_content_reference(
-      as_string_view(read_whole_file(*file_system_, directory_ / kNameFileName).value_or(Bytes())));
-  if (reference && reference->content_id == version_.content_id) version_ = *reference;
-}
-
-std::string PreloadStore::read_requested_name() const {
-  return std::string(
-      as_string_view(read_whole_file(*file_system_, directory_ / kRequestedNameFileName).value_or(Bytes())));
+  const auto read_text = [this](const char* file_name) {
+    return std::string(
+        as_string_view(read_whole_file(*file_system_, directory_ / file_name).value_or(Bytes())));
+  };
+  const auto reference = parse_content_reference(read_text(kNameFileName));
+  if (reference && reference->content_id == source_.version.content_id) source_.version = *reference;
+  source_.requested_name = read_text(kRequestedNameFileName);
+  const std::string prefix = to_string(source_.version) + " ";
+  if (const std::string text = read_text(kSequenceFileName); text.starts_with(prefix)) {
+    const std::string_view digits = std::string_view(text).substr(prefix.size());
+    std::from_chars(digits.begin(), digits.end(), source_.sequence_number);
+  }
 }
 
 Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
@@ -80,9 +95,9 @@ Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
   return {};
 }
 
-Result<> PreloadStore::begin_version(const ContentReference& version, const std::string& requested_name) {
+Result<> PreloadStore::begin_version(const PreloadSource& source) {
   const std::scoped_lock lock(mutex_);
-  version_ = version;
+  source_ = source;
   files_.clear();
   earlier_ids_.clear();
   saved_ids_.clear();
@@ -95,21 +110,25 @@ Result<> PreloadStore::begin_version(const ContentReference& version, const std:
     RANKCAST_RETURN_IF_ERROR(open_for_writing(*content_id));
     earlier_ids_.insert(*content_id);
   }
-  RANKCAST_RETURN_IF_ERROR(open_for_writing(*version.content_id));
-  RANKCAST_RETURN_IF_ERROR(
-      replace_whole_file(*file_system_, directory_ / kRequestedNameFileName, as_byte_span(requested_name)));
-  return replace_whole_file(*file_system_, directory_ / kNameFileName, as_byte_span(to_string(version_)));
+  RANKCAST_RETURN_IF_ERROR(open_for_writing(*source.version.content_id));
+  RANKCAST_RETURN_IF_ERROR(replace_whole_file(*file_system_, directory_ / kRequestedNameFileName,
+                                              as_byte_span(source.requested_name)));
+  RANKCAST_RETURN_IF_ERROR(replace_whole_file(
+      *file_system_, directory_ / kSequenceFileName,
+      as_byte_span(fmt::format("{} {}", to_string(source.version), source.sequence_number))));
+  return replace_whole_file(*file_system_, directory_ / kNameFileName,
+                            as_byte_span(to_string(source_.version)));
 }
 
-Result<> PreloadStore::restore_version(const ContentReference& version, const std::string& requested_name) {
+Result<> PreloadStore::restore_version(const PreloadSource& source) {
   {
     const std::scoped_lock lock(mutex_);
-    saved_ids_.insert(*version_.content_id);
+    saved_ids_.insert(*source_.version.content_id);
     for (const ContentId& content_id : saved_ids_) {
       if (!earlier_ids_.contains(content_id)) RANKCAST_RETURN_IF_ERROR(remove_content(content_id));
     }
   }
-  return begin_version(version, requested_name);
+  return begin_version(source);
 }
 
 Result<> PreloadStore::remove_content(const ContentId& content_id) {
@@ -122,7 +141,7 @@ std::vector<ContentId> PreloadStore::list_unused_contents(const std::set<Content
   std::vector<ContentId> unused_ids;
   std::ranges::copy_if(earlier_ids_, std::back_inserter(unused_ids), [&](const ContentId& content_id) {
     return files_.contains(content_id) && !content_ids.contains(content_id) &&
-           !saved_ids_.contains(content_id) && content_id != version_.content_id;
+           !saved_ids_.contains(content_id) && content_id != source_.version.content_id;
   });
   return unused_ids;
 }
@@ -148,9 +167,9 @@ bool PreloadStore::has_earlier_content(const ContentId& content_id) const {
   return earlier_ids_.contains(content_id);
 }
 
-ContentReference PreloadStore::get_version() const {
+PreloadSource PreloadStore::get_source() const {
   const std::scoped_lock lock(mutex_);
-  return version_;
+  return source_;
 }
 
 Result<> PreloadStore::check_free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation,
@@ -184,6 +203,23 @@ uint64_t PreloadStore::count_stored_bytes() const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [content_id, file] : files_) stored_bytes += file->count_stored_bytes(counts_holes);
   return stored_bytes;
+}
+
+bool PreloadStore::shrink_largest_file(uint64_t size_bytes) {
+  const std::scoped_lock lock(mutex_);
+  std::pair<uint64_t, std::filesystem::path> largest;
+  for (const std::filesystem::path& path : list_files()) {
+    const FileStatus status =
+        file_system_->get_link_status(path).value_or(std::nullopt).value_or(FileStatus());
+    if (parse_content_id(path.stem().string())) largest = std::max(largest, {status.size_bytes, path});
+  }
+  return largest.first > 0 &&
+         file_system_->open_replacement_file(largest.second, OpenMode::kReadWrite, {})
+             .and_then([&](const auto& file) {
+               return file->set_size(largest.first - std::min(largest.first, size_bytes)).and_then([&] {
+                 return file->sync_data();
+               });
+             });
 }
 
 bool PreloadStore::has_generation(const GenerationKey& key) const {

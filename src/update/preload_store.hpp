@@ -13,25 +13,35 @@
 
 namespace rankcast {
 
+struct NameRecord;
+
+struct PreloadSource {
+  ContentReference version;      ///< The name is empty if an earlier release has written the preload.
+  std::string requested_name;    ///< Its channel, if it has one.
+  uint64_t sequence_number = 0;  ///< Of the name of the version, or 0 if it is unknown.
+
+  /// An outdated router can have an earlier record of the name, which also lacks the content.
+  [[nodiscard]] bool is_replaced_by(const NameRecord& record) const;
+};
+
 class PreloadStore {
  public:
   PreloadStore(FileSystem& file_system, std::filesystem::path directory)
       : file_system_(&file_system), directory_(std::move(directory)) {}
 
+  /// Only the methods that read generations may run at the same time. open_existing_contents() must follow.
+  void set_directory(std::filesystem::path directory) { directory_ = std::move(directory); }
+
   /// Forgets what it has read before, and opens the existing files for reading. The store is only a cache, so
   /// it ignores errors.
   void open_existing_contents();
 
-  /// Makes `version` the preloaded one. The contents of an earlier preload stay until
-  /// remove_unused_contents(). `requested_name` is its channel, if it has one.
-  Result<> begin_version(const ContentReference& version, const std::string& requested_name);
+  /// Makes the version of `source` the preloaded one. The contents of an earlier preload stay until
+  /// remove_unused_contents().
+  Result<> begin_version(const PreloadSource& source);
 
-  /// Removes the contents that are new since begin_version(), and makes the earlier `version` the preloaded
-  /// one again.
-  Result<> restore_version(const ContentReference& version, const std::string& requested_name);
-
-  /// Returns the `requested_name` of the last begin_version(), or an empty string.
-  [[nodiscard]] std::string read_requested_name() const;
+  /// Removes the contents that are new since begin_version(), and returns to the earlier `source`.
+  Result<> restore_version(const PreloadSource& source);
 
   /// Keeps `content_ids`, and each content that has been saved to since begin_version().
   Result<> remove_unused_contents(const std::set<ContentId>& content_ids);
@@ -42,8 +52,8 @@ class PreloadStore {
   /// Returns whether the content had a file at open_existing_contents() or at begin_version().
   [[nodiscard]] bool has_earlier_content(const ContentId& content_id) const;
 
-  /// The name is empty if an earlier release has written the preload.
-  [[nodiscard]] ContentReference get_version() const;
+  [[nodiscard]] PreloadSource get_source() const;
+  [[nodiscard]] ContentReference get_version() const { return get_source().version; }
 
   /// Fails unless the disks can hold `missing_bytes` more of the preload, and then `installation`.
   /// `removable_bytes` count as free.
@@ -53,6 +63,9 @@ class PreloadStore {
   /// Returns whether `required_bytes` are not free, but can be without the store.
   [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
   [[nodiscard]] uint64_t count_stored_bytes() const;
+
+  /// Drops up to `size_bytes` from the end of the largest file. Returns false if it frees nothing.
+  bool shrink_largest_file(uint64_t size_bytes);
 
   [[nodiscard]] bool has_content(const ContentId& content_id) const {
     return find_file(content_id) != nullptr;
@@ -89,7 +102,7 @@ class PreloadStore {
   FileSystem* file_system_;
   std::filesystem::path directory_;
   mutable std::mutex mutex_;
-  ContentReference version_;
+  PreloadSource source_;
   std::map<ContentId, std::shared_ptr<PreloadFile>> files_;
   std::set<ContentId> earlier_ids_;
   std::set<ContentId> saved_ids_;

@@ -2,6 +2,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/directory_commit.hpp"
+#include "update/preload_store.hpp"
 #include "update/staged_commit.hpp"
 
 namespace rankcast {
@@ -12,9 +13,13 @@ Result<> remove_staged_file(FileSystem& file_system, const std::filesystem::path
   const auto is_directory = [&](const std::filesystem::path& path) {
     return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus()).is_directory;
   };
+  if (is_directory(output_path)) {
+    std::ignore =
+        StagingArea::remove_unlocked_data_files(file_system, output_path);  // The parent can be read-only.
+    return {};
+  }
   // On a full disk, StagingArea::open() cannot create a file.
-  if (is_directory(output_path) || !is_directory(output_path.parent_path()) ||
-      !StagingArea::has_data_file(file_system, output_path))
+  if (!is_directory(output_path.parent_path()) || !StagingArea::has_data_file(file_system, output_path))
     return {};
   return StagingArea::open(file_system, output_path, fetch_id)
       .and_then([](const StagingArea& area) { return area.remove_staged_data(); })
@@ -95,6 +100,23 @@ Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::pa
   std::ignore = clear_state_directory(file_system, output_path,
                                       make_staging_path(output_path, kReservedPathPrefix), scope);
   return {};
+}
+
+Result<> write_with_preload_space(FileSystem& file_system, const std::filesystem::path& output_path,
+                                  const std::function<Result<>()>& write_file) {
+  constexpr uint64_t kStepBytes = 1 << 20;
+  constexpr int kMaxStepCount = 8;
+  Result<> result = write_file();
+  const auto lacks_space = [&] { return !result && result.error().file_cause == FileErrorCause::kNoSpace; };
+  if (!lacks_space()) return result;
+  const auto lock = StateDirectory::lock_existing_preload(file_system, output_path);
+  if (!lock) return result;
+  PreloadStore store(file_system, StateDirectory::get_preload_directory(file_system, output_path));
+  for (int count = 0; count < kMaxStepCount && lacks_space() && store.shrink_largest_file(kStepBytes);
+       ++count)
+    result = write_file();
+  if (*lock) (*lock)->remove_files();
+  return result;
 }
 
 }  // namespace rankcast

@@ -17,4 +17,9 @@ enum class RemovalScope : uint8_t {
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
                               uint64_t fetch_id, RemovalScope scope = RemovalScope::kStagedVersionAndPreload);
 
+/// Calls `write_file`. While that fails for lack of space, it drops the end of the output's preload, up to a
+/// few MiB, and calls it again. Whether the rest must go is left to the space check of the update.
+Result<> write_with_preload_space(FileSystem& file_system, const std::filesystem::path& output_path,
+                                  const std::function<Result<>()>& write_file);
+
 }  // namespace rankcast

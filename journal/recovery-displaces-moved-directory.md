@@ -1,0 +1,16 @@
+# A recovery displaced a newly moved directory
+
+Case `recovery_displaces_moved_directory`, found by an independent model tester (clients and libraries).
+
+**Symptom.** The player moved a directory behind a link after a killed commit. `recover` displaced the link and reported `completed`, and the game lacked the
+unchanged files of that directory.
+
+**Cause.** The log has only the links of the time of its plan, and a recovery does not check the kept entries.
+
+**Fix.** The recovery changes nothing and exits 7 if kept files are behind a new link, or if the marker and all kept files are gone. The next fetch updates the
+directory through the link, and deletes the backups that have published bytes. Following the link in the recovery was rejected: its target is usually on another
+volume, which neither the staged files nor the backups can reach by a rename.
+
+**Cost.** A recovery reads the status of every kept entry. That state needs the network.
+
+**Tests.** The case.
