@@ -8,6 +8,6 @@ Case `prefetch_omits_base_while_catalog_loads`, found by an independent model te
 
 **Fix.** `prefetch` and `rollout` treat a name as unknown while a log is loading.
 
-**Cost.** Both wait for the catalog, also after the restart of an origin.
+**Cost.** Both wait for the logs of a [read quorum](rollout-denies-name-while-origin-restarts.md).
 
 **Tests.** The case.

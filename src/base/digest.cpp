@@ -1,7 +1,6 @@
 #include "base/digest.hpp"
 
 #include <openssl/crypto.h>
-#include <openssl/decoder.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
@@ -10,26 +9,21 @@
 namespace rankcast {
 namespace {
 
-// An explicit fetch avoids a provider lookup, under a global lock, for each digest.
-const EVP_MD* get_sha256_algorithm() {
-  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  return kAlgorithm;
+/// OpenSSL's exit handler would run before the destructors of the application's globals, which can still own
+/// a running fetch. The priority precedes their constructors.
+[[gnu::constructor(101)]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
-/// Runs at load time. The priority precedes the constructors of the application's globals.
-[[gnu::constructor(101)]] void initialize_openssl() {
-  // OpenSSL's exit handler would run before the destructors of those globals, which can own a running fetch.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  // The first fetch of each operation type registers all its algorithms. OpenSSL never repeats that after a
-  // failed allocation, so it must not happen in a call that the application makes while memory is exhausted.
-  get_sha256_algorithm();
-  EVP_CIPHER_free(EVP_CIPHER_fetch(nullptr, "AES-256-CTR", nullptr));
-  EVP_MAC_free(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-  EVP_RAND_free(EVP_RAND_fetch(nullptr, "CTR-DRBG", nullptr));
-  EVP_KEYMGMT_free(EVP_KEYMGMT_fetch(nullptr, "ED25519", nullptr));
-  EVP_SIGNATURE_free(EVP_SIGNATURE_fetch(nullptr, "ED25519", nullptr));
-  EVP_KEYEXCH_free(EVP_KEYEXCH_fetch(nullptr, "X25519", nullptr));
-  OSSL_DECODER_free(OSSL_DECODER_fetch(nullptr, "ED25519", nullptr));
+// An explicit fetch avoids a provider lookup, under a global lock, for each digest.
+const EVP_MD* get_sha256_algorithm() {
+  // After an exception, the next call repeats the initialization.
+  static const EVP_MD* const kAlgorithm = [] {
+    const EVP_MD* algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+    check_openssl_call(algorithm != nullptr);
+    return algorithm;
+  }();
+  return kAlgorithm;
 }
 
 }  // namespace

@@ -19,6 +19,12 @@ foreach(library ${OPENSSL_SSL_LIBRARY} ${OPENSSL_CRYPTO_LIBRARY} ${RANKCAST_ZSTD
   endif()
 endforeach()
 
+add_library(rankcast_openssl OBJECT openssl_initialization.cpp)
+target_link_libraries(rankcast_openssl PRIVATE OpenSSL::Crypto)
+if(NOT OPENSSL_CRYPTO_LIBRARY IN_LIST external_libraries)
+  list(APPEND objects $<TARGET_OBJECTS:rankcast_openssl>)
+endif()
+
 # A DLL has its own C++ run time, so it exports only the C API.
 if(WIN32)
   rankcast_add_shared_library(rankcast rankcast c_exports.map ${objects})
@@ -35,7 +41,7 @@ endif()
 if(WIN32)
   # The symbols of COMDAT sections must stay global in COFF, so this only merges the archives.
   add_library(rankcast_static STATIC merged.c)  # The empty source makes the target follow the archives.
-  add_dependencies(rankcast_static rankcast_library rankcast_fmt ${targets})
+  add_dependencies(rankcast_static rankcast_library rankcast_fmt rankcast_openssl ${targets})
   add_custom_command(OUTPUT merged.a merged.c
     COMMAND ${CMAKE_COMMAND} -E rm -f thin.a
     COMMAND ${CMAKE_AR} qc --thin thin.a ${objects} ${archives}
@@ -53,7 +59,7 @@ else()
     COMMAND ${CMAKE_NM} --defined-only --extern-only --format=just-symbols rankcast.o | grep ^_Z > weak_symbols.txt
     COMMAND ${CMAKE_OBJCOPY} --weaken-symbols=weak_symbols.txt rankcast.o
     COMMAND ${CMAKE_OBJCOPY} --localize-hidden --wildcard --keep-global-symbols=${CMAKE_CURRENT_SOURCE_DIR}/static_exports.txt rankcast.o
-    DEPENDS rankcast_library rankcast_fmt ${targets} ${objects} ${archives} static_exports.txt
+    DEPENDS rankcast_library rankcast_fmt rankcast_openssl ${targets} ${objects} ${archives} static_exports.txt
     COMMAND_EXPAND_LISTS VERBATIM)
   add_library(rankcast_static STATIC rankcast.o)
 endif()

@@ -407,6 +407,10 @@ std::vector<FaceId> RoutingAgent::list_origin_faces() const {
 
 bool RoutingAgent::has_loading_logs() const { return implementation_->queries_.has_loading_logs(); }
 
+bool RoutingAgent::has_loaded_read_quorum() const {
+  return rankcast::has_loaded_read_quorum(implementation_->catalog_, implementation_->routes_);
+}
+
 bool RoutingAgent::has_configured_peer() const {
   const NeighborTable& neighbors = implementation_->neighbors_;
   return std::ranges::any_of(neighbors.get_peers(), [&](const auto& peer) {

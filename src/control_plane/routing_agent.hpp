@@ -80,6 +80,9 @@ class RoutingAgent {
   /// Returns whether the log of any reachable origin is incomplete.
   [[nodiscard]] bool has_loading_logs() const;
 
+  /// Returns whether the logs of a read quorum of the origins are loaded.
+  [[nodiscard]] bool has_loaded_read_quorum() const;
+
   /// Returns the reachable origins other than this node.
   [[nodiscard]] std::vector<NodeId> list_remote_origins() const;
 

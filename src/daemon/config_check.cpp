@@ -30,7 +30,11 @@ std::map<std::string, std::filesystem::path> list_directories(Role role, const D
 Result<> check_directory(const std::string& key, std::filesystem::path path) {
   PosixFileSystem file_system;
   auto status = file_system.get_status(path);
-  for (; status && !*status; status = file_system.get_status(path)) path = path.parent_path();
+  for (; status && !*status; status = file_system.get_status(path)) {
+    if (std::error_code error; std::filesystem::is_symlink(path, error))
+      return make_error(ErrorCode::kIo, "{}: the target of the link {} is missing", key, path.native());
+    path = path.parent_path();
+  }
   if (!status) return make_error(ErrorCode::kIo, "{}: {}", key, status.error().message);
   if (!(*status)->is_directory)
     return make_error(ErrorCode::kIo, "{}: {} is not a directory", key, path.native());

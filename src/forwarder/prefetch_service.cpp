@@ -126,8 +126,8 @@ TimePoint PrefetchService::report_progress(TimePoint now, FaceId face_id, Job& j
 }
 
 ManifestList PrefetchService::list_contents(const ContentReference& reference) const {
-  return routing_->has_loading_logs() ? ManifestList()
-                                      : list_name_contents(routing_->get_catalog(), reference);
+  if (routing_->has_loading_logs() && !routing_->has_loaded_read_quorum()) return {};
+  return list_name_contents(routing_->get_catalog(), reference);
 }
 
 // A request can overtake the record of the `channel set` before it.

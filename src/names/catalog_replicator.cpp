@@ -27,6 +27,20 @@ bool is_catalog_synchronized(const Catalog& catalog, const DistanceVector& route
                              [&](NodeId origin_id) { return catalog.is_log_synchronized(origin_id); });
 }
 
+bool has_loaded_read_quorum(const Catalog& catalog, const DistanceVector& routes) {
+  const std::vector<NodeId> origin_ids = routes.list_remote_origins();
+  size_t origin_count = origin_ids.size();
+  std::set<StoreId> loaded_stores;
+  for (const NodeId origin_id : origin_ids) {
+    const LogState* log = catalog.find_log(origin_id);
+    if (log == nullptr) continue;
+    origin_count = std::max<size_t>(origin_count, log->description.origin_count);
+    if (log->is_synchronized && log->checkpoint.is_origin_current)
+      loaded_stores.insert(log->description.store_id);
+  }
+  return origin_count > 0 && loaded_stores.size() >= get_read_quorum(origin_count);
+}
+
 void CatalogReplicator::add_subscription(FaceId face_id, const CatalogSubscription& subscription) {
   streams_[subscription.origin_id].subscribers[face_id] = subscription;
 }

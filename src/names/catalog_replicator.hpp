@@ -11,6 +11,10 @@ namespace rankcast {
 /// Returns whether an origin is reachable, this node included, and all reachable origins' logs are loaded.
 bool is_catalog_synchronized(const Catalog& catalog, const DistanceVector& routes);
 
+/// Returns whether the logs of a read quorum of reachable, current origins are loaded. Each committed record
+/// is then in the catalog.
+bool has_loaded_read_quorum(const Catalog& catalog, const DistanceVector& routes);
+
 class CatalogReplicator {
  public:
   CatalogReplicator(NodeId node_id, Role role, Catalog& catalog, const DistanceVector& routes,

@@ -91,11 +91,13 @@ bool verify_denial_proof(const DirectoryRequest& request, const DirectoryReply& 
                          const RootOfTrust& root) {
   DenialProof proof = parse_denial_proof(reply.denial_proof).value_or(DenialProof{});
   std::map<NodeId, VerifyingKey> run_keys;
+  std::set<NodeId> identified_runs;
   std::set<std::string> enrolled_names;
-  for (const OriginCredential& credential : proof.credentials) {
+  // A reload can rename a run, which then has only the name of its last valid credential.
+  for (const OriginCredential& credential : std::views::reverse(proof.credentials)) {
     const std::optional<NodeCertificate> certificate = verify_credential_identity(credential, root);
     // A stolen identity can start any number of runs.
-    if (certificate &&
+    if (certificate && identified_runs.insert(credential.origin_id).second &&
         (certificate->name == kSelfEnrolledName || enrolled_names.insert(certificate->name).second))
       run_keys[credential.origin_id] = root.make_verifying_key(credential.run_key);
   }
