@@ -22,13 +22,13 @@ std::vector<Manifest> list_unreleased_dependencies(const PublisherContext& conte
 
 }  // namespace
 
-std::vector<Manifest> list_dependencies(const PublisherContext& context, std::span<const BaseVersion> bases) {
+std::vector<Manifest> list_dependencies(const PublisherContext& context, std::span<const Manifest> bases) {
   std::vector<Manifest> dependencies;
-  for (const BaseVersion& base : bases) {
+  for (const Manifest& base : bases) {
     // The dependencies of a released base were checked at its release.
-    if (!base.get_manifest().is_embargoed()) continue;
-    std::vector<Manifest> manifests = list_unreleased_dependencies(context, base.get_manifest());
-    manifests.push_back(base.get_manifest());
+    if (!base.is_embargoed()) continue;
+    std::vector<Manifest> manifests = list_unreleased_dependencies(context, base);
+    manifests.push_back(base);
     for (const Manifest& manifest : manifests) {
       if (std::ranges::count(dependencies, manifest.content_id, &Manifest::content_id) == 0)
         dependencies.push_back(make_alias_content(manifest, {}));
@@ -38,19 +38,26 @@ std::vector<Manifest> list_dependencies(const PublisherContext& context, std::sp
 }
 
 std::vector<ContentReference> list_inherited_bases(const PublisherContext& context,
-                                                   std::span<const BaseVersion> bases) {
+                                                   std::span<const BaseVersion> bases,
+                                                   std::span<const Manifest> unreadable_bases) {
   std::vector<VersionIdentity> identities;
   std::set<ContentId> base_ids;
   for (const BaseVersion& base : bases) {
     base_ids.insert(base.get_manifest().content_id);
     if (base.get_manifest().is_embargoed()) identities.push_back(identify_version(base.index));
   }
-  if (identities.empty()) return {};
+  if (identities.empty() && unreadable_bases.empty()) return {};
   const VersionGraph graph(list_manifests(context, "/"));
   std::vector<ContentReference> references;
-  for (const VersionIdentity& identity : identities) {
-    for (const Manifest* target : graph.list_delta_targets(identity)) {
-      if (base_ids.insert(target->content_id).second) references.push_back(get_reference(*target));
+  const auto add_base = [&](const Manifest* target) {
+    if (base_ids.insert(target->content_id).second) references.push_back(get_reference(*target));
+  };
+  for (const VersionIdentity& identity : identities)
+    std::ranges::for_each(graph.list_delta_targets(identity), add_base);
+  for (const Manifest& base : unreadable_bases) {
+    const std::set<ContentReference> targets = graph.list_bases(base);
+    for (const Manifest& version : graph.get_versions()) {
+      if (!version.is_embargoed() && targets.contains(get_reference(version))) add_base(&version);
     }
   }
   return references;

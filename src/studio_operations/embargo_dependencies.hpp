@@ -9,12 +9,13 @@
 namespace rankcast {
 
 /// Returns the dependencies of a new version with `bases`, as aliases without names and generations.
-std::vector<Manifest> list_dependencies(const PublisherContext& context, std::span<const BaseVersion> bases);
+std::vector<Manifest> list_dependencies(const PublisherContext& context, std::span<const Manifest> bases);
 
-/// Returns the public bases of those `bases` that are under embargo, unless `bases` has them. The consoles
-/// still have these versions, so a new version needs deltas from and to them.
+/// Returns the public bases of those `bases` that are under embargo, and of `unreadable_bases`, unless
+/// `bases` has them. The consoles still have these versions, so a new version needs deltas from and to them.
 std::vector<ContentReference> list_inherited_bases(const PublisherContext& context,
-                                                   std::span<const BaseVersion> bases);
+                                                   std::span<const BaseVersion> bases,
+                                                   std::span<const Manifest> unreadable_bases);
 
 /// Fails if a dependency of `version` is published and still under embargo. It throws if it cannot list them.
 Result<> check_dependencies_released(const PublisherContext& context, const Manifest& version);

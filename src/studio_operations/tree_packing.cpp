@@ -40,16 +40,27 @@ ContentFetcher make_content_fetcher(const OutputFetcher& fetcher, const ContentR
   };
 }
 
-Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
-                                 const PrivateKey& private_key) {
+/// The result has no key if it is under the embargo of another key.
+Result<Pack> resolve_base_pack(const OutputFetcher& fetcher, const std::string& name,
+                               const PrivateKey& private_key) {
   const auto manifest =
       fetcher.fetch_content(name, [](Executor& /*executor*/) { return std::make_shared<EmptyOutput>(); });
   if (!manifest) return make_error(manifest.error().code, "cannot read --base: {}", manifest.error().message);
-  const Pack pack{*manifest, find_release_key(**manifest, private_key)};
+  return Pack{*manifest, find_release_key(**manifest, private_key)};
+}
+
+Result<BaseOptions> make_base_options(const OutputFetcher& fetcher, const Pack& pack) {
   if (pack.content->embargo && !pack.key) {
-    return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key", name);
+    return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key",
+                      pack.content->name);
   }
-  return BaseOptions{pack, make_content_fetcher(fetcher, get_reference(**manifest))};
+  return BaseOptions{pack, make_content_fetcher(fetcher, get_reference(*pack.content))};
+}
+
+Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
+                                 const PrivateKey& private_key) {
+  return resolve_base_pack(fetcher, name, private_key)
+      .and_then(std::bind_front(make_base_options, std::cref(fetcher)));
 }
 
 std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const Manifest> dependencies) {
@@ -137,30 +148,47 @@ BaseVersion fetch_version(FileSystem& file_system, const std::filesystem::path& 
   return get_or_throw(BaseVersion::fetch(file_system, std::move(options), get_pack_thread_count(), progress));
 }
 
-/// Returns the bases that `arguments` names, followed by the inherited ones that the key can read.
-std::vector<BaseVersion> fetch_bases(
-    const TreeArguments& arguments, const PublisherContext& context, const OutputFetcher& fetcher,
-    const std::function<BaseVersion(BaseOptions, size_t index)>& fetch_base) {
+struct FetchedBases {
+  std::vector<BaseVersion> versions;  ///< Those of --base, and then the inherited ones that the key can read.
+  std::vector<Manifest> manifests;    ///< Those of --base.
+
+  /// Those of `manifests` that a key rotation has moved under embargo. The new key cannot decrypt them.
+  std::vector<Manifest> unreadable_manifests;
+};
+
+FetchedBases fetch_bases(const TreeArguments& arguments, const PublisherContext& context,
+                         const OutputFetcher& fetcher,
+                         const std::function<BaseVersion(BaseOptions, size_t index)>& fetch_base) {
   if (arguments.base_names.size() > kMaxBaseCount) {
     throw CommandError(
         {ErrorCode::kInvalidArgument, fmt::format("--base can be given at most {} times", kMaxBaseCount)});
   }
-  std::vector<BaseVersion> bases;
+  FetchedBases result;
+  std::vector<BaseVersion>& bases = result.versions;
   for (const std::string& name : arguments.base_names) {
-    const BaseOptions base = get_or_throw(resolve_base(fetcher, name, context.private_key));
-    if (base.pack.content->is_embargoed() && !arguments.is_embargoed) {
+    const Pack pack = get_or_throw(resolve_base_pack(fetcher, name, context.private_key));
+    const Manifest& manifest = result.manifests.emplace_back(*pack.content);
+    const Result<BaseOptions> base = make_base_options(fetcher, pack);
+    if (!base && manifest.publisher_key != derive_public_key(context.private_key))
+      throw CommandError(base.error());
+    if (manifest.is_embargoed() && !arguments.is_embargoed) {
       throw CommandError(
           {ErrorCode::kInvalidArgument,
            fmt::format("--base {} is under embargo, and a public version would reveal its key; add --embargo",
                        name)});
     }
-    bases.push_back(fetch_base(base, bases.size()));
+    if (base) {
+      bases.push_back(fetch_base(*base, bases.size()));
+    } else {
+      result.unreadable_manifests.push_back(manifest);
+    }
   }
-  for (const ContentReference& reference : list_inherited_bases(context, bases)) {
+  for (const ContentReference& reference :
+       list_inherited_bases(context, bases, result.unreadable_manifests)) {
     const Result<BaseOptions> base = resolve_base(fetcher, to_string(reference), context.private_key);
     if (base && bases.size() < kMaxBaseCount) bases.push_back(fetch_base(*base, bases.size()));
   }
-  return bases;
+  return result;
 }
 
 PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
@@ -171,10 +199,11 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
   pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
   const auto fetch_base =
       std::bind_front(fetch_version, std::ref(file_system), temporary_directory, std::ref(progress));
-  const std::vector<BaseVersion> bases = fetch_bases(arguments, context, fetcher, fetch_base);
+  const FetchedBases fetched_bases = fetch_bases(arguments, context, fetcher, fetch_base);
+  const std::vector<BaseVersion>& bases = fetched_bases.versions;
   SourceTree source =
       get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
-  const std::vector<Manifest> dependencies = list_dependencies(context, bases);
+  const std::vector<Manifest> dependencies = list_dependencies(context, fetched_bases.manifests);
   NameChangeRequest lookup_request = make_lookup_request(options.name, context.private_key);
   lookup_request.proposer_options.precedes_publish = true;
   const NameChangeOutcome lookup = arguments.is_embargoed || !bases.empty()
@@ -203,8 +232,8 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       summarize_tree(source.files, source.file_hash),   footer.update_offset,
       list_alias_contents(footer, dependencies),        rollbacks.take_deltas(),
       describe_lineage(index, pack_options.key, bases), find_link_beside_windows_program(source.files)};
-  for (const BaseVersion& base : std::span(bases).first(arguments.base_names.size()))
-    packed.required_bases.push_back(get_reference(base.get_manifest()));
+  std::ranges::transform(fetched_bases.manifests, std::back_inserter(packed.required_bases), get_reference);
+  packed.unreadable_bases = fetched_bases.unreadable_manifests;
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
   return packed;
 }

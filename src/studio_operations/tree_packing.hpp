@@ -32,6 +32,7 @@ struct PackedSource {
   VersionLineage lineage;
   std::optional<std::string> uninstallable_link_path;  ///< On Windows.
   std::vector<ContentReference> required_bases;        ///< They must still be published at the vote.
+  std::vector<Manifest> unreadable_bases;  ///< Under the embargo of an earlier key, so they have no deltas.
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);

@@ -204,6 +204,12 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
           fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
                       options.name, *tree.uninstallable_link_path));
     }
+    for (const Manifest& base : tree.unreadable_bases) {
+      context.handle_warning(
+          fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
+                      "bases; after that release, add those from {0} with the same command",
+                      base.name, options.name));
+    }
     return upload_tree(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.

@@ -117,6 +117,33 @@ def test_version_with_a_base_under_embargo_changes_its_key_without_a_schedule(ne
     assert studio.install_version(base) < MAX_DELTA_BYTES
 
 
+def test_version_that_has_changed_its_key_under_embargo_is_the_base_of_a_fix(network):
+    old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
+    new_keys.network_key = old_keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    first, base = studio.publish_edited_versions(2, "--embargo")
+    network.keys = new_keys
+    fix = Content("/game/2", shutil.copytree(base.path, network.make_path("version")))
+    (fix.path / "added").write_bytes(b"added")
+    arguments = ("--base", base.name, "--embargo", "--trust", old_keys.public_key)
+    network.start_publish(fix, *arguments).wait_for_exit(5)
+    network.start_publish(first, "--trust", old_keys.public_key).wait_for_exit()
+    studio.change_name("release", base.name, "--at", "2200-01-01T00:00:00Z")
+    restart_with_key(studio, old_keys)
+
+    network.start_publish(fix, "--base", base.name).wait_for_exit(2)
+    publish = network.start_publish(fix, *arguments)
+    publish.wait_for_exit()
+    assert f"cannot read {base.name}" in publish.read_stderr()
+    assert f"release {base.name} first" in studio.change_name("release", fix.name, expected_code=2).stderr
+    studio.change_name("release", base.name)
+    network.start_publish(fix, *arguments).wait_for_exit()
+    studio.change_name("release", fix.name)
+    studio.install_version(first)
+    for version in (fix, base, fix, first):
+        assert studio.install_version(version) < MAX_DELTA_BYTES
+
+
 def test_version_is_signed_again_before_its_base_after_the_removal_of_their_key(network):
     old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
     new_keys.network_key = old_keys.network_key
