@@ -6,11 +6,10 @@ Case `one_site_of_wrong_clocks_releases_early`, found by an independent model te
 
 **Cause.** An origin took the majority of the clocks that it had sampled so far. Sampling starts with the schedule, so after the first answer, two clocks were two of two.
 
-**Fix.** A reachable origin counts before its first sample, as a clock that has not reached the time. At least half of all origins must have reached it in any case.
+**Fix.** A reachable origin counts before its first sample, as a clock that has not reached the time.
 
-**Rejected option.** A majority of all origins would stop two survivors of four that have no samples of the others, although they are a read quorum. Two wrong clocks among four therefore
-still release early if their origins have reached neither of the others since the schedule was set.
+**Failed attempt.** The first fix also required half of all clocks. [One slow clock then delayed three survivors of five](slow-clock-delays-release-of-three-survivors.md).
 
-**Cost.** Three survivors of five that have no samples of the others wait for the slowest of their clocks.
+**Cost.** None.
 
 **Tests.** The case, and `ClockQuorumTest`.

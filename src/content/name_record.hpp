@@ -56,8 +56,8 @@ bool supersedes(const NameRecord& newer, const NameRecord& older);
 /// supersedes it nevertheless, because it belongs to a later publication, and `later` had to keep its epoch.
 bool follows_loss_of(const NameRecord& later, const NameRecord& lost);
 
-/// Returns whether `later` has kept its epoch in a vote after the restore that has set `restore_epoch`, and
-/// `other` is another record from an earlier epoch than that. `other` is then lost, unless an origin has it.
+/// Returns whether the slot of `later` is that of a vote after the restore that has set `restore_epoch`, and
+/// `other` supersedes it from an earlier epoch than that. `other` can also be a true successor.
 bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch);
 
 /// Returns a pointer that shares the ownership of `record`, or nullptr if it has no manifest.

@@ -142,7 +142,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
     } else if (auto& record = std::get<NameRecord>(message);
                catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
-      if (!catalog_.may_be_lost(record))
+      if (!catalog_.get_records(record.get_name()).has_replaced_lost_record(record))
         received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
       ++invalid_message_count_;
@@ -155,7 +155,8 @@ class RoutingAgent::Implementation final : public FaceListener {
     } else if ((answer.query.query_id & kProofQueryFlag) != 0) {
       prover_.handle_answer(answer);
     } else {
-      catalog_.raise_restore_epoch(get_epoch(answer.status.max_round));
+      if (faces_->get_options().role == Role::kRouter)
+        catalog_.raise_restore_epoch(get_epoch(answer.status.max_round));
       barrier_.handle_answer(answer);
     }
   }
@@ -194,16 +195,19 @@ class RoutingAgent::Implementation final : public FaceListener {
 
   /// A router can be the only reachable node that knows a record, which a stale origin must learn.
   void send_orphaned_records() {
-    const auto is_origin = [](const auto& item) { return item.second.role == Role::kOrigin; };
-    auto origin_faces = neighbors_.get_neighbors() | std::views::filter(is_origin) | std::views::keys;
     if (faces_->get_options().role != Role::kRouter || routes_.list_remote_origins() == checked_origin_ids_)
       return;
     checked_origin_ids_.clear();
     if (!rankcast::is_catalog_synchronized(catalog_, routes_)) return;
     checked_origin_ids_ = routes_.list_remote_origins();
-    if (origin_faces.empty()) return;
-    for (const RecordPointer& record : catalog_.list_records_missing_from(checked_origin_ids_)) {
-      for (const FaceId face_id : origin_faces) send_message(face_id, *record);
+    send_to_origins(catalog_.list_records_missing_from(checked_origin_ids_));
+  }
+
+  void send_to_origins(const std::vector<RecordPointer>& records) {
+    for (const RecordPointer& record : records) {
+      for (const auto& [face_id, neighbor] : neighbors_.get_neighbors()) {
+        if (neighbor.role == Role::kOrigin) send_message(face_id, *record);
+      }
     }
   }
 
@@ -253,6 +257,7 @@ class RoutingAgent::Implementation final : public FaceListener {
       deadline_ = std::min(deadline_, record_exchange_.poll(now));
     if (catalog_.has_unlogged_names() && is_catalog_current()) catalog_.remove_unlogged_names();
     query_restore_epoch(now);
+    send_to_origins(catalog_.take_dropped_records());
 
     // From here on, callbacks can call schedule_poll().
     for (const NodeRevocation& revocation : trust_.take_received_revocations())
@@ -462,7 +467,6 @@ void RoutingAgent::start_origin(OriginDescription description) {
 
 void RoutingAgent::set_voter_status(const VoterStatus& status) {
   implementation_->queries_.set_local_status(status);
-  implementation_->catalog_.raise_restore_epoch(get_epoch(status.max_round));
   if (status.state == VoterState::kCurrent && implementation_->origin_log_->mark_current())
     implementation_->schedule_poll();
 }

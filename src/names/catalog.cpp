@@ -66,12 +66,6 @@ void Catalog::raise_restore_epoch(uint64_t epoch) {
   for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
 }
 
-bool Catalog::may_be_lost(const NameRecord& record) const {
-  const RecordPointer current = get_records(record.get_name()).find_current_record();
-  return current &&
-         (follows_loss_of(*current, record) || may_follow_loss_of(*current, record, restore_epoch_));
-}
-
 LogState& Catalog::open_log(const KnownOrigin& origin) {
   const OriginCredential& credential = origin.credentials.back();
   LogState& state = logs_[credential.origin_id].state;
@@ -470,6 +464,7 @@ void Catalog::drop_lost_record(NameMap::iterator name) {
     if (!entry.ballot && !voters_.is_retired(origin_id)) logged_records.add_record(entry.record);
   }
   if (std::ranges::none_of(logged_records.get_records(), follows_loss)) return;
+  if (!logged_records.has_replaced_lost_record(*current)) dropped_records_.push_back(current);
   note_change(name);
   remove_from_indexes(name);
   name->second.records = {};

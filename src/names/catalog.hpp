@@ -54,9 +54,9 @@ class Catalog {
   /// Takes the epoch of an origin's VoterStatus::max_round, which is the time of the last restore.
   void raise_restore_epoch(uint64_t epoch);
 
-  /// Returns whether a restore may have lost `record`, and the name has been changed since. Only the log of
-  /// an origin may then replace the current record by it.
-  [[nodiscard]] bool may_be_lost(const NameRecord& record) const;
+  /// Returns the records that the restore epoch has made this catalog forget since the last call. Only the
+  /// origins know whether the name has been changed since the restore, so they must be offered each one.
+  std::vector<RecordPointer> take_dropped_records() { return std::exchange(dropped_records_, {}); }
 
   /// Creates the log if it does not exist.
   LogState& open_log(const KnownOrigin& origin);
@@ -225,6 +225,7 @@ class Catalog {
   VoterSet voters_;
   std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;
+  std::vector<RecordPointer> dropped_records_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;
   uint64_t restore_epoch_ = 0;

@@ -153,6 +153,7 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Commit
     return make_refusal(trust.error());
   if (!routing_->get_catalog().get_records(name).covers_record(request.record))
     RANKCAST_RETURN_IF_ERROR(promise_ballot(name, request.ballot));
+  if (request.record.get_manifest() != nullptr) committed_names_.insert(name);
   delegate_->store_record(std::make_shared<const NameRecord>(request.record));
   return [this, name, sequence_number = request.record.sequence_number] {
     return has_announced(name, [&](const CatalogEntry& entry) {
@@ -197,6 +198,15 @@ bool Acceptor::is_content_proposed(const Manifest& manifest, const NameRecord* n
   const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
   return (pending && needs_content(*pending)) ||
          (votes_.contains(manifest.name) && needs_content(votes_.at(manifest.name)));
+}
+
+bool Acceptor::may_be_lost(const NameRecord& record) const {
+  const Manifest* manifest = record.get_manifest();
+  const bool is_release = manifest != nullptr && manifest->embargo &&
+                          (!manifest->is_embargoed() || manifest->embargo->release_time == kImmediateRelease);
+  const RecordPointer current = routing_->get_catalog().get_records(record.get_name()).find_current_record();
+  return current && !is_release && committed_names_.contains(record.get_name()) &&
+         may_follow_loss_of(*current, record, get_epoch(membership_->get_initial_round()));
 }
 
 Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {

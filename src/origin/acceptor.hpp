@@ -53,6 +53,10 @@ class Acceptor {
   /// after `new_record` if that is not nullptr.
   [[nodiscard]] bool is_content_proposed(const Manifest& manifest, const NameRecord* new_record) const;
 
+  /// Returns whether a restore may have lost `record`, and a publisher has changed the name since. Only the
+  /// log of an origin may then replace that change. A release is exempt, because it cannot be undone.
+  [[nodiscard]] bool may_be_lost(const NameRecord& record) const;
+
  private:
   /// Returns whether the effect of a request has reached the disk.
   using DurabilityCheck = std::function<bool()>;
@@ -85,6 +89,7 @@ class Acceptor {
   std::map<std::string, Ballot> promised_ballots_;  ///< In this run. Membership covers the earlier runs.
   uint64_t evicted_round_ = 0;                      ///< The highest round of the evicted promises.
   std::map<std::string, Vote> votes_;
+  std::set<std::string> committed_names_;  ///< Those whose manifest a publisher has committed in this run.
 };
 
 }  // namespace rankcast

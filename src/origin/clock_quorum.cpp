@@ -35,8 +35,8 @@ std::optional<uint64_t> ClockQuorum::get_agreed_time(TimePoint now, uint64_t own
     const auto elapsed_us = static_cast<uint64_t>((now - sample.arrival_time) / 1us);
     times.push_back(sample.unix_time + elapsed_us - (elapsed_us / kDriftDivisor));
   }
-  const size_t known_count = std::max(times.size(), std::min(reachable_count, origin_count_));
-  const size_t required_count = std::max(get_majority(known_count), get_read_quorum(origin_count_));
+  const size_t required_count =
+      get_majority(std::max(times.size(), std::min(reachable_count, origin_count_)));
   if (times.size() < required_count) return std::nullopt;
   std::ranges::sort(times, std::greater());
   return times[required_count - 1];

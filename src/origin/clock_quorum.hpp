@@ -14,7 +14,7 @@ class ClockQuorum {
   /// answered.
   void add_samples(TimePoint now, TimePoint read_time, std::span<const OriginReport> reports);
 
-  /// Returns the latest time that two clocks, a read quorum of all clocks and a majority of the known ones
+  /// Returns the latest time that a majority of the known clocks, and at least two,
   /// have reached. The `reachable_count` origins, which include this one, are known even before their first
   /// sample. The clock of an origin that has become unreachable runs on with this origin's monotonic clock.
   [[nodiscard]] std::optional<uint64_t> get_agreed_time(TimePoint now, uint64_t own_unix_time,

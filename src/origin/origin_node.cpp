@@ -74,7 +74,9 @@ class OriginNode::Implementation final : public RoutingDelegate,
     replicator_.handle_routes_changed();
   }
 
-  void handle_record(TimePoint /*now*/, const RecordPointer& record) override { store_record(record); }
+  void handle_record(TimePoint /*now*/, const RecordPointer& record) override {
+    if (!acceptor_.may_be_lost(*record)) store_record(record);
+  }
 
   void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
 

@@ -24,9 +24,13 @@ class ClockQuorumTest : public testing::Test {
   }
 };
 
-TEST_F(ClockQuorumTest, TwoOfFiveClocksDecideNothing) {
-  EXPECT_EQ(get_agreed_time(5, 2, {kWrongTime}), std::nullopt);
-  EXPECT_EQ(get_agreed_time(5, 3, {kWrongTime, kCorrectTime}), kCorrectTime);
+TEST_F(ClockQuorumTest, TwoOfFiveReachableClocksDecideNothing) {
+  EXPECT_EQ(get_agreed_time(5, 5, {kWrongTime}), std::nullopt);
+  EXPECT_EQ(get_agreed_time(5, 5, {kWrongTime, kCorrectTime}), kCorrectTime);
+}
+
+TEST_F(ClockQuorumTest, OneSlowClockOfThreeSurvivorsDelaysNothing) {
+  EXPECT_EQ(get_agreed_time(5, 3, {kCorrectTime, 1}), kCorrectTime);
 }
 
 TEST_F(ClockQuorumTest, TwoOfFourClocksDecideOnlyWhileTheOthersAreUnreachable) {

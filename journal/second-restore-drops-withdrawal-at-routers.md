@@ -1,0 +1,13 @@
+# Routers dropped a withdrawal after a second restore
+
+Case `second_restore_drops_withdrawal_at_routers`, found by an independent model tester (a check of a fix).
+
+**Symptom.** After a second restore within an hour, from a backup taken between the two, a router discarded an unpublish and a postponement that only it had. Both builds became public.
+
+**Cause.** The [first rule against lost records](second-restore-revives-lost-schedule.md) took a slot from the hour of the restore as proof of a later vote. The backup can have such a slot from the first restore.
+
+**Fix.** An origin ignores a record only if it has itself committed the name in this run. A router offers each record to the origins when it drops it.
+
+**Cost.** None.
+
+**Tests.** The case.
