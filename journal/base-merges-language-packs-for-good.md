@@ -1,4 +1,4 @@
-# Open: two packs with once equal paths delete each other
+# Two packs with once equal paths deleted each other
 
 Case `base_merges_language_packs_for_good`, found by an independent model tester (review of the fixes).
 
@@ -7,9 +7,9 @@ so too.
 
 **Cause.** The fix for `beta_detaches_channel_of_data_product` passes on the channel of a replaced product if the version has a base.
 
-**Fix.** Open. Undoing that fix makes updates by channel keep old files. Untried: check that the base is the replaced version. See
-[product-identity.md](product-identity.md).
+**Fix.** The channel is passed on only if the chain of bases connects the two versions. That the version has some base no longer counts.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

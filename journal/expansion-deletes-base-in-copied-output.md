@@ -1,4 +1,4 @@
-# An expansion deletes its base in a copied installation (open)
+# An expansion deleted its base in a copied installation
 
 Case `expansion_deletes_base_in_copied_output`, found by a model developer reading the product rules.
 
@@ -7,8 +7,10 @@ Case `expansion_deletes_base_in_copied_output`, found by a model developer readi
 **Cause.** Without a record, the retired paths of the index stand in for the installed version, as the manual promises for updates. The index does not
 name its base.
 
-**Partly fixed.** The files stay if the expansion changes no program. With a changed one, its index equals that of an update which renames its
-archives. A limit on the deleted bytes would keep the files of such updates, and not protect a small game. Comparing the names in the `bases` waypoint
-record is untried; it would not cover unnumbered names or bases under embargo.
+**Fix.** The `bases` records name each base. The dropped files stay if a base that is not numbered like the version accounts for a third of the present bytes.
+The first attempt, which remains, kept them only if the expansion changes no program. It is all that applies if 3e2d03f has published the expansion, or if its base was under embargo.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Tests.** The case, which is expected to fail, and `ProductIdentityTest.ExpansionKeepsItsBaseInAnOutputWithoutRecords`.
+**Cost.** An update with unnumbered names that drops that much of a copied installation keeps those files, with a warning.
+
+**Tests.** The case.

@@ -1,4 +1,4 @@
-# Open: an expansion deletes one that was extracted from their game
+# An expansion deleted one that was extracted from their game
 
 Case `expansion_deletes_extracted_expansion`, found by an independent model tester (review of the fixes).
 
@@ -7,9 +7,9 @@ Case `expansion_deletes_extracted_expansion`, found by an independent model test
 **Cause.** An index does not say whether it has dropped a path itself or inherited it. The fix for `game_as_base_detaches_expansion_update` accepts
 both.
 
-**Fix.** Open. Undoing that fix breaks ordinary updates of expansions. The name of the base would decide, but no index has it. See
-[product-identity.md](product-identity.md).
+**Fix.** `dlc/1` is no base of `dlc/2`, so its dropped paths are no evidence. The rule that counted them for each installed product is gone.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

@@ -1,4 +1,4 @@
-# A merged expansion that changes the program deletes its game once more (open)
+# A merged expansion that changes the program deleted its game once more
 
 Case `merged_expansion_with_program_deletes_game_once`, found by a model developer reading the product rules.
 
@@ -7,7 +7,10 @@ that release. The game's next fetch separates the two.
 
 **Cause.** The record and the files equal those of one product whose channel has followed `1.0`, `moon-alpha` and `moon-beta`.
 
-**Not fixed.** Requiring the channel's earlier target as proof would keep the old files of each ordinary update with unnumbered names whose predecessor is unpublished.
-See [product-identity.md](product-identity.md).
+**Fix.** The channel's earlier target refutes the record if it is one of the record's names, is not numbered like the version, and has another index than the installed one.
+Requiring it as proof was rejected earlier, because that fails whenever it is unpublished. An unpublished target refutes nothing, so the deletion remains in that case.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Tests.** The case, which is expected to fail.
+**Cost.** If 968c958 has installed a second channel of one product with unnumbered names last, the first channel replaces it only by overlapping files.
+
+**Tests.** The case.

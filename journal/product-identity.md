@@ -69,13 +69,47 @@ A third review found ten more. Each round of wider rules had produced a new dele
 | `editor_with_base_deletes_game_program` | Mostly unchanged bytes allowed a dropped program without a common one | They need a common program |
 | `equal_paths_merge_language_packs_for_good` | Four equal paths passed on a confirmation | That needs a common program |
 | `game_as_base_detaches_expansion_update`, `extracted_campaign_detaches_game_update` | Another product has more of the dropped paths, which the version has only inherited | That does not count if the record has a dropped file, with its bytes, which the other product lacks. Ignoring all inherited paths would let two expansions of one game delete each other |
-| `first_program_detaches_version_with_base` | A version without a program equals a pack that overwrites the game's files | Open |
-| `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | Open |
+| `first_program_detaches_version_with_base` | A version without a program equals a pack that overwrites the game's files | [The chain of bases](#the-chain-of-bases) |
+| `unchanged_program_detaches_branches` | Branches with an unchanged program equal two expansions with a common tool | The same |
 
 A fourth review found three more deletions, and three more updates that keep old files. The pattern of the name now ranks before `--base`.
-A fifth found five deletions, all of which 968c958 has too; two are open. Five reviews in a row have found deletions, so more are likely.
+A fifth found five deletions, all of which 968c958 has too.
 
 The bound of the first decision holds for the inferences from overlapping files alone. It does not cover the rules that also use numbers or `--base`.
+
+## The chain of bases
+
+Five reviews in a row had found deletions, and nine cases were open. All rules about `--base` had inferred it from the dropped paths in an index. Those do not say
+which version had them: an expansion inherits its game's, and a version that only adds paths has none. But the statement itself was already published, for
+other purposes. The plan of a version has the hash of each base, its list of ancestors has those of 16 more, and the `bases` record has their names.
+
+| The publisher has stated | Cases, for example | Decision |
+|---|---|---|
+| One channel or name | `channel_numbered_like_versions_keeps_old_files` | One product |
+| One is a base of the other, and only the number differs | `first_program_detaches_version_with_base`, `rollback_from_doubled_version_keeps_files` | One product |
+| A common base that is numbered like both | `unchanged_program_detaches_branches`, `reverting_build_keeps_files_of_bad_build` | One product |
+| A base with another name, or no common one | `expansion_deletes_extracted_expansion`, `expansion_with_base_deletes_texture_pack` | `--base` is no evidence |
+| A base, and a name with a suffix | `editor_with_base_deletes_game_program`, `release_candidate_outranks_its_release` | Ambiguous, so the files must agree too |
+| Nothing | `numbered_expansions_delete_each_other` | Overlapping files |
+
+A fetch now reads the hashes and stores them in its record, as one more string that 968c958 copies and that holds only for the same files. The cached index identifies
+what an earlier release has installed. The names are fetched only if neither a channel nor a direct base decides. The rule that compared the dropped paths of all installed
+products is gone, and so is "has some base". The inference from dropped paths remains only where the chain is unknown, so the number of rules has hardly fallen.
+
+| Rejected | Why |
+|---|---|
+| A product ID from the publisher's tool, in an empty delta segment that 968c958 ignores | It does nothing for published versions, and the same command would give another content ID after an upgrade |
+| A common base alone, whatever the files | `dlc/1` and `dlc/2` from a template `dlc/0` would delete each other, which they do not in 968c958. They need 1% of the bytes, as there |
+| A third of the bytes for that | 55 of 4,000 sequences below kept old files with plainly numbered names, and 4 do with 1% |
+| Dropping the inference from dropped paths | Not built: rollbacks from what 968c958 has installed, and skipped versions of 3e2d03f, have no other evidence |
+
+A generator made 500 games of 4 versions, with branches and up to all archives renamed, and two expansions each. It fetched 4,000 random sequences of four names
+in memory. The sequences that kept old files fell from 92 to 4 for names such as `1.1`, from 296 to 40 for `build-8`, and from 338 to 305 for names with a suffix.
+Those that lost files fell from 24 to 20. The ones examined were expansions that change a common tool, and have a name such as `1.0-dlc1` or overwrite half of their game.
+Most paths and a changed program therefore no longer suffice between numbered names that differ in a word.
+
+**Cost.** Each fetch of a version with a base reads its plan, which shares the last generations with the footer. Each name of a base costs a lookup and a request,
+for at most 32 bases, also after a preload. The first version downloaded the plan where a stored preload of 3e2d03f lacked it, which a test forbids; it now does without. Another test showed that it fetched names which could decide nothing. No format version changes.
 
 ## What remains
 
@@ -83,9 +117,9 @@ The bound of the first decision holds for the inferences from overlapping files 
   that deletes in one deletes in the other, so the files stay, and the fetch warns.
 - A numbered expansion with its numbered game as `--base` (`apps/441` from `apps/440`) is the publisher's statement of a new version.
 - So is `1.0-moon` with `1.0` as `--base`, if it changes the game's executable: it equals `1.0-hotfix`.
-- If 968c958 has merged a game with an expansion whose names have no number, and a new version of the expansion changes the game's program, its first fetch by a
-  channel looks like an update. It deletes the game once more, as that release does.
-- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md).
+- If 968c958 has merged a game with an unnumbered expansion that changes its program, and the channel's earlier target is unpublished, the first fetch by that
+  channel deletes the game once more, as that release does.
+- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md), if the base has no published name.
 
 **Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs and no changed one, with less than half of the bytes in common, or
 with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice. A suspect record costs one lookup and one index.

@@ -1,4 +1,4 @@
-# Open: a build that renames its program keeps the old one
+# A build that renames its program kept the old one
 
 Case `renamed_program_detaches_numbered_build`, found by an independent model tester (review of the fixes).
 
@@ -6,8 +6,10 @@ Case `renamed_program_detaches_numbered_build`, found by an independent model te
 
 **Cause.** The fix for `editor_with_base_deletes_game_program` requires a common program.
 
-**Fix.** Open. The two cases have the same shape, and a stale file is the smaller harm. See [product-identity.md](product-identity.md).
+**Fix.** The files of the two cases have the same shape, but the names do not: `1.0-editor` adds a word, and `build-8` changes only a number. Such names need no
+common program if `--base` connects them.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

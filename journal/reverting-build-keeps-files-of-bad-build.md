@@ -1,4 +1,4 @@
-# Open: a reverting build keeps the files of the reverted one
+# A reverting build kept the files of the reverted one
 
 Case `reverting_build_keeps_files_of_bad_build`, found by an independent model tester (review of the fixes).
 
@@ -6,8 +6,9 @@ Case `reverting_build_keeps_files_of_bad_build`, found by an independent model t
 
 **Cause.** The fix for `game_update_deletes_extracted_sdk` refuses a later name that only restores dropped paths.
 
-**Fix.** Open. A stale file is the smaller harm. See [product-identity.md](product-identity.md).
+**Fix.** Both have the base `build-7`, which is numbered like them. If 3e2d03f has published them, the base has no name, and the files still stay.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

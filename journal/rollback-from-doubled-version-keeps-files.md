@@ -1,4 +1,4 @@
-# Open: a rollback keeps added files that exceed half of the bytes
+# A rollback kept added files that exceed half of the bytes
 
 Case `rollback_from_doubled_version_keeps_files`, found by an independent model tester (review of the fixes).
 
@@ -6,8 +6,9 @@ Case `rollback_from_doubled_version_keeps_files`, found by an independent model 
 
 **Cause.** The fix for `hotfix_with_shorter_number_deletes_game` requires half of the bytes.
 
-**Fix.** Open. Such a base looks like a partial patch, and a stale file is the smaller harm. See [product-identity.md](product-identity.md).
+**Fix.** The record stores the bases of the installed version, and 1.0 is one of them. If an earlier release has installed 1.1, the files still stay.
+See [product-identity.md](product-identity.md#the-chain-of-bases).
 
-**Cost.** None.
+**Cost.** See there.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

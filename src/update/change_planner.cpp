@@ -48,7 +48,7 @@ class ChangePlanner {
   /// product.
   [[nodiscard]] const FileTable* find_installed_files() const {
     if (products_->own_product) return &products_->own_product->files;
-    if (keeps_retired_files(*local_)) return nullptr;
+    if (keeps_retired_files(*local_, *products_)) return nullptr;
     for (size_t index = 0; index < files_->get_entries().size(); ++index) {
       if (is_file_type(local_->get_entry(index).type)) return &local_->get_index().retired_files;
     }
@@ -397,12 +397,15 @@ Result<> add_retired_files(FileSystem& file_system, const TreeIndex& index, Comm
 
 }  // namespace
 
-bool keeps_retired_files(const LocalTree& local) {
+bool keeps_retired_files(const LocalTree& local, const InstalledProducts& products) {
   const TreeIndex& index = local.get_index();
   const auto get_local_entry = [&](const TreeEntry& entry) -> const LocalEntry& {
     return local.get_entry(*index.find_path(entry.get_path()));
   };
   const auto is_present = [&](const TreeEntry& entry) { return is_file_type(get_local_entry(entry).type); };
+  if (products.foreign_base_distance &&
+      drops_much_of_base(index, is_present, *products.foreign_base_distance))
+    return true;
   return is_possible_expansion(index, is_present, [&](const TreeEntry& entry) {
     return is_present(entry) && !get_local_entry(entry).has_same_content;
   });

@@ -6,8 +6,9 @@
 
 namespace rankcast {
 
-/// Applies is_possible_expansion() to the scanned output. Without a record, the update then deletes nothing.
-bool keeps_retired_files(const LocalTree& local);
+/// Applies is_possible_expansion() and drops_much_of_base() to the scanned output. Without a record, the
+/// update then deletes nothing.
+bool keeps_retired_files(const LocalTree& local, const InstalledProducts& products);
 
 /// Fills in the entries and removals of `plan`, without their locations. Marks the kept entries of `local`
 /// that must be written again. Fails if the version needs the path of a mount point, or of a directory that

@@ -13,15 +13,13 @@ namespace {
 
 class DirectoryInstallation final : public Installation {
  public:
-  DirectoryInstallation(FileSystem& file_system, std::filesystem::path output_path,
-                        std::string requested_name, bool defers_commit)
+  DirectoryInstallation(FileSystem& file_system, std::filesystem::path output_path, bool defers_commit)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
-        requested_name_(std::move(requested_name)),
         defers_commit_(defers_commit),
         was_link_(is_output_link()) {}
 
-  void adopt_product(const std::string& key) override { adopted_key_ = key; }
+  void set_product_request(const ProductRequest& request) override { request_ = request; }
 
   Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
     index_ = &index;
@@ -36,8 +34,7 @@ class DirectoryInstallation final : public Installation {
     if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_product_records(*state_));
     const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
     RANKCAST_RETURN_IF_ERROR(marker);
-    auto products =
-        read_installed_products(*file_system_, output_path_, {name, requested_name_, adopted_key_}, index);
+    auto products = read_installed_products(*file_system_, output_path_, request_, index);
     RANKCAST_RETURN_IF_ERROR(products);
     products_ = std::move(*products);
     if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_product(*state_, products_, index));
@@ -58,7 +55,7 @@ class DirectoryInstallation final : public Installation {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
     RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
-    if (!products_.own_product && !products_.similar_product && keeps_retired_files(local))
+    if (!products_.own_product && !products_.similar_product && keeps_retired_files(local, products_))
       products_.similar_product = "";
     similar_product_ = std::exchange(products_, {}).similar_product;
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
@@ -247,7 +244,7 @@ class DirectoryInstallation final : public Installation {
     if (!plan.has_changes()) return {};
     const ProductRecord record = make_product_record(plan.product_keys, index);
     if ((products_.own_product && inherits_product_keys(record.keys, *products_.own_product)) ||
-        find_replaced_product({&record, 1}, {plan_.name, requested_name_}, *index_) ||
+        find_replaced_product({&record, 1}, {plan_.name, request_.requested_name}, *index_) ||
         has_common_base(record, plan_.name, *index_))
       return {};
     return make_error(ErrorCode::kIo,
@@ -340,10 +337,9 @@ class DirectoryInstallation final : public Installation {
   FileSystem* file_system_;
   std::shared_ptr<FileSystem> confined_file_system_;  ///< For the temporary entries in the output.
   std::filesystem::path output_path_;
-  std::string requested_name_;
   bool defers_commit_;
   bool was_link_;
-  std::optional<std::string> adopted_key_;
+  ProductRequest request_;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;
   const TreeIndex* index_ = nullptr;
@@ -364,9 +360,8 @@ class DirectoryInstallation final : public Installation {
 
 std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
                                                           std::filesystem::path output_path,
-                                                          std::string requested_name, bool defers_commit) {
-  return std::make_unique<DirectoryInstallation>(file_system, std::move(output_path),
-                                                 std::move(requested_name), defers_commit);
+                                                          bool defers_commit) {
+  return std::make_unique<DirectoryInstallation>(file_system, std::move(output_path), defers_commit);
 }
 
 }  // namespace rankcast

@@ -18,13 +18,17 @@ void DownloadPlanner::plan_from_index(RangeHandler handler) {
                    remote_->get_index());
     return Result<>();
   };
-  tasks_->run_task(DiskQueue::kScanAndCommit, open_output, [this](TimePoint /*now*/) {
+  const auto scan_output = [this](TimePoint /*now*/) {
     const auto ignore_match = [](PieceIndex /*index*/) {};
     local_->scan_entries(*tasks_, ignore_match, [this](TimePoint /*now*/) {
       tasks_->run_task(
           DiskQueue::kScanAndCommit, [this] { return Result<>().map([this] { compute_changed_space(); }); },
           [this](TimePoint /*now*/) { plan_deltas(); });
     });
+  };
+  // The installation reads the ancestry from the plan, so a preload must have it.
+  remote_->fetch_plan([=, this](TimePoint /*now*/) {
+    tasks_->run_task(DiskQueue::kScanAndCommit, open_output, scan_output);
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/local_tree.hpp"
+#include "update/product_identity.hpp"
 #include "update/staged_source.hpp"
 
 namespace rankcast {
@@ -11,8 +12,8 @@ class Installation {
  public:
   virtual ~Installation() = default;
 
-  /// Precedes open_root() if the version is known to replace the product with `key`.
-  virtual void adopt_product(const std::string& /*key*/) {}
+  /// Precedes open_root() for a directory.
+  virtual void set_product_request(const ProductRequest& /*request*/) {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
@@ -52,9 +53,9 @@ std::unique_ptr<Installation> make_file_installation(FileSystem& file_system,
                                                      std::shared_ptr<StagingArea> staging,
                                                      std::filesystem::path output_path);
 
-/// `requested_name` is the channel, if there is one. For `defers_commit`, see OutputOptions.
+/// For `defers_commit`, see OutputOptions.
 std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
                                                           std::filesystem::path output_path,
-                                                          std::string requested_name, bool defers_commit);
+                                                          bool defers_commit);
 
 }  // namespace rankcast

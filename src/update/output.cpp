@@ -1,6 +1,7 @@
 #include "update/output.hpp"
 
 #include "client/channel_state.hpp"
+#include "update/ancestry_resolver.hpp"
 #include "update/format_dispatcher.hpp"
 #include "update/preload_reader.hpp"
 #include "update/staged_commit.hpp"
@@ -46,8 +47,7 @@ class TreeInstaller final : public TreeOutput {
         is_first_installation_(is_first_installation(file_system, output_path, staging)),
         file_(staging.map(
             [&](const auto& area) { return make_file_installation(file_system, area, output_path); })),
-        directory_(make_directory_installation(file_system, output_path, options.requested_name,
-                                               options.defers_commit)) {}
+        directory_(make_directory_installation(file_system, output_path, options.defers_commit)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
     if (!has_index() || !update_) return FetchProgress();
@@ -81,12 +81,16 @@ class TreeInstaller final : public TreeOutput {
     } else if (file_hash) {
       update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
     } else {
-      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](
-                                    const std::optional<std::string>& product_key) {
-        if (product_key) directory_->adopt_product(*product_key);
+      const auto start_update = [this, &tasks, &tree,
+                                 completion = std::move(completion)](const ProductRequest& request) {
+        directory_->set_product_request(request);
         update_.emplace(*file_system_, tasks, tree, *directory_, completion);
       };
-      product_check_.emplace(tasks, tree, start_update)
+      const auto resolve_ancestry = [this, &tasks, &tree, start_update](const ProductRequest& request) {
+        ancestry_resolver_.emplace(tasks, tree, request, start_update)
+            .resolve_ancestry(*file_system_, output_path_);
+      };
+      product_check_.emplace(tasks, tree, resolve_ancestry)
           .check_product(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
     }
   }
@@ -111,6 +115,7 @@ class TreeInstaller final : public TreeOutput {
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
   std::optional<UnnamedProductCheck> product_check_;
+  std::optional<AncestryResolver> ancestry_resolver_;
   std::optional<TreeUpdate> update_;
   SourceRecorder record_source_;
   Digest content_hash_{};

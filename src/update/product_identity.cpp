@@ -13,6 +13,9 @@ constexpr uint64_t kIncidentalBytesDivisor = 100;
 /// Products that are not released yet can have the same few paths.
 constexpr size_t kMaxPlaceholderFileCount = 3;
 
+/// Follows the size in the key of an Ancestry, where a confirmation has a name.
+constexpr std::string_view kAncestryKeyTag = "#";
+
 /// A build for Windows has no executable bits.
 bool is_program_entry(const TreeEntry& entry) {
   return entry.type == EntryType::kExecutable ||
@@ -82,18 +85,17 @@ class FileOverlap {
       : installed_(measure_tree_share(
             record.files, index.files,
             [&](const std::string& path) { return index.retired_files.find_entry(path).has_value(); })),
-        version_(
-            measure_tree_share(index.files, record.files,
-                               [&](const std::string& path) { return record.retired_files.contains(path); })),
-        has_base_(!index.delta_segments.empty()) {}
+        version_(measure_tree_share(index.files, record.files, [&](const std::string& path) {
+          return record.retired_files.contains(path);
+        })) {}
 
   [[nodiscard]] bool has_common_path() const { return installed_.common_count > 0; }
   [[nodiscard]] std::pair<size_t, uint64_t> get_common_size() const {
     return {installed_.common_count + installed_.retired_count, installed_.common_bytes};
   }
-  [[nodiscard]] bool can_be_placeholders() const {
+  [[nodiscard]] bool can_be_placeholders(bool is_linked) const {
     if (get_larger_count() <= kMaxPlaceholderFileCount) return !has_changed_program();
-    return !has_common_program() && !has_base_;
+    return !has_common_program() && !is_linked;
   }
   [[nodiscard]] bool has_equal_paths() const { return installed_.is_contained() && version_.is_contained(); }
   [[nodiscard]] bool covers_product() const { return installed_.is_contained(); }
@@ -165,7 +167,7 @@ class FileOverlap {
     // A pack that overwrites a game's files has no program.
     if (!has_common_program() && (installed_.has_own_program || version_.has_own_program)) return false;
     return (is_version_later ? installed_ : version_).is_contained() &&
-           (has_common_program() || has_substantial_bytes() || (is_version_later && has_base_));
+           (has_common_program() || has_substantial_bytes());
   }
 
   /// An expansion that adds no path changes its files.
@@ -174,7 +176,7 @@ class FileOverlap {
   }
 
   /// Returns whether each tree overwrites so much of the other that the two cannot work in one directory.
-  [[nodiscard]] bool overwrites_product(bool has_common_pattern) const {
+  [[nodiscard]] bool overwrites_product(bool has_common_pattern, bool has_other_name) const {
     if (!has_matching_programs() || !has_common_fraction(2)) return false;
     const bool has_type_conflict = installed_.has_file_at_directory || version_.has_file_at_directory;
     if (has_common_pattern && has_type_conflict && has_changed_program()) return true;
@@ -182,7 +184,7 @@ class FileOverlap {
       return has_common_pattern || has_common_executable() ||
              (has_common_program() && (has_lineage() || covers_product()));
     }
-    if (!has_common_executable()) return false;
+    if (has_other_name || !has_common_executable()) return false;
     if (has_common_pattern && (installed_.is_contained() || version_.is_contained())) return true;
     return has_changed_program() && has_common_majority();
   }
@@ -196,7 +198,6 @@ class FileOverlap {
 
   TreeShare installed_;
   TreeShare version_;
-  bool has_base_;
 };
 
 bool lacks_product_name(const ProductKeys& keys) {
@@ -242,56 +243,80 @@ bool has_numbered_name(const ProductRecord& record, const ProductRequest& reques
   });
 }
 
-/// Returns whether one of `records` has more of the paths that `record` or the version has dropped than the
-/// other of these two has. That is the game of an expansion, if the other one overwrites some of its files.
-bool has_other_base(std::span<const ProductRecord> records, const ProductRecord& record,
-                    const TreeIndex& index) {
-  const auto count_retired_paths = [&](const FileTable& files, bool is_retired_by_version) {
-    return std::ranges::count_if(files.get_entries(), [&](const TreeEntry& entry) {
-      return entry.type != EntryType::kDirectory &&
-             (is_retired_by_version ? index.retired_files.find_entry(entry.get_path()).has_value()
-                                    : record.retired_files.contains(entry.get_path()));
-    });
-  };
-  const bool is_retired_by_version = FileOverlap(record, index).is_product_mostly_retired();
-  const auto count =
-      count_retired_paths(is_retired_by_version ? record.files : index.files, is_retired_by_version);
-  // A dropped path that only `record` has cannot come from the other product.
-  const auto has_own_retired_path = [&](const ProductRecord& other) {
-    return is_retired_by_version &&
-           std::ranges::any_of(record.files.get_entries(), [&](const TreeEntry& entry) {
-             const std::optional<size_t> retired_index = index.retired_files.find_entry(entry.get_path());
-             return entry.type != EntryType::kDirectory && retired_index &&
-                    !other.files.find_entry(entry.get_path()) &&
-                    get_listed_content(record.files, entry) ==
-                        get_listed_content(index.retired_files,
-                                           index.retired_files.get_entries()[*retired_index]);
-           });
-  };
-  return std::ranges::any_of(records, [&](const ProductRecord& other) {
-    return count_retired_paths(other.files, is_retired_by_version) > count && !has_own_retired_path(other);
-  });
+/// How `--base` connects an installed version with the requested one.
+enum class BaseLink : uint8_t {
+  kNone,
+  kUnknown,  ///< An earlier release has published or recorded too little, or a base is unpublished.
+  kBranch,   ///< They have a common base that is numbered like the requested version.
+  kDirect,   ///< One is a direct or indirect base of the other.
+};
+
+/// For BaseLink::kBranch, `accepts_base` must hold for the name of the common base.
+BaseLink find_base_link(const ProductRecord& record, const ProductRequest& request,
+                        const std::function<bool(const std::string&)>& accepts_base) {
+  const std::optional<Ancestry> installed = find_ancestry(record);
+  if (!installed || !request.ancestry) return BaseLink::kUnknown;
+  const Ancestry& version = *request.ancestry;
+  if (version.is_direct_relative(*installed)) return BaseLink::kDirect;
+  if (std::ranges::any_of(version.named_bases, [&](const NamedBase& base) {
+        return installed->contains_version(base.version_hash) && accepts_base(base.name);
+      }))
+    return BaseLink::kBranch;
+  const auto is_named = [&](const ShortHash& hash) { return version.find_named_base(hash) != nullptr; };
+  const bool has_all_names =
+      version.find_foreign_base(request.version_name) != nullptr ||
+      (version.has_indirect_bases && std::ranges::all_of(version.base_hashes, is_named));
+  return installed->has_indirect_bases && has_all_names ? BaseLink::kNone : BaseLink::kUnknown;
 }
 
-/// The publisher has numbered the two as versions, and connected them with `--base`.
-bool is_derived_version(std::span<const ProductRecord> records, const ProductRecord& record,
-                        const ProductRequest& request, const TreeIndex& index) {
+/// The publisher has numbered `name` of `record` and the request as versions, and connected them with
+/// `--base`. The more the names differ, the more the files must agree.
+bool is_derived_from_name(const ProductRecord& record, const std::string& name, const ProductRequest& request,
+                          const TreeIndex& index, bool is_only_record) {
+  const std::string& version_name = request.version_name;
   const FileOverlap overlap(record, index);
-  if (!overlap.has_common_majority() && !overlap.has_changed_program() &&
-      has_other_base(records, record, index))
-    return false;
-  return has_numbered_name(record, request, [&](const std::string& other_name, bool has_common_pattern) {
-    // An earlier version cannot have dropped the paths of a later one, so the files are an expansion's.
-    if ((!has_common_pattern || !has_confirmed_name(record, other_name)) &&
-        has_lower_number(other_name, request.version_name) && overlap.has_lineage() &&
-        !overlap.is_product_mostly_retired())
-      return false;
-    if (has_common_pattern) {
-      return overlap.has_lineage() || overlap.has_partial_lineage() ||
-             overlap.has_common_history(record, index.retired_files);
-    }
-    return overlap.has_lineage() && overlap.keeps_or_updates_programs() && !overlap.discards_product() &&
-           (overlap.has_common_executable() || overlap.has_common_majority());
+  const bool has_common_pattern = have_common_pattern(version_name, name);
+  const bool has_common_suffix = !has_common_pattern && differ_only_in_numbers(version_name, name);
+  const BaseLink link = find_base_link(record, request, [&](const std::string& base_name) {
+    return has_common_suffix ? differ_only_in_numbers(version_name, base_name)
+                             : are_numbered_alike(version_name, base_name);
+  });
+  // Numbered expansions can have one template as their base.
+  const bool has_common_data = overlap.has_lineage() || overlap.has_common_majority() ||
+                               (overlap.has_common_path() && overlap.has_substantial_bytes());
+  bool is_linked = link == BaseLink::kDirect || (link == BaseLink::kBranch && has_common_data);
+  // An earlier version cannot have dropped the paths of a later one, so such files are an expansion's.
+  const bool is_reversed = (!has_common_pattern || !has_confirmed_name(record, name)) &&
+                           has_lower_number(name, version_name) && overlap.has_lineage() &&
+                           !overlap.is_product_mostly_retired();
+  // The dropped paths stand in for an unknown link, but they can also be those of another installed product.
+  if (link == BaseLink::kUnknown && !is_reversed) {
+    is_linked = (overlap.has_lineage() &&
+                 (is_only_record || overlap.has_common_majority() || overlap.has_changed_program())) ||
+                (has_common_pattern && overlap.has_common_history(record, index.retired_files));
+  }
+  if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());
+  if (!is_linked) return false;
+  const bool has_common_files = overlap.has_common_executable() || overlap.has_common_majority();
+  if (has_common_suffix) return has_common_files || overlap.has_changed_program();
+  return has_common_files && !is_reversed && overlap.keeps_or_updates_programs() &&
+         !overlap.discards_product() &&
+         (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
+}
+
+bool is_derived_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index,
+                        bool is_only_record) {
+  const auto is_derived = [&](const std::string& name) {
+    return is_derived_from_name(record, name, request, index, is_only_record);
+  };
+  // The name of the base is exact, whereas an unconfirmed one can be that of a merged product.
+  const std::optional<std::string> base_name = find_base_name(record, request);
+  if (base_name && are_numbered_alike(request.version_name, *base_name) && is_derived(*base_name))
+    return true;
+  return has_numbered_name(record, request, [&](const std::string& name, bool /*has_common_pattern*/) {
+    return (!base_name || has_confirmed_name(record, name) ||
+            FileOverlap(record, index).has_common_majority()) &&
+           is_derived(name);
   });
 }
 
@@ -312,9 +337,17 @@ bool has_key_with_pattern(const ProductRecord& record, const std::string& name) 
   return std::ranges::any_of(record.keys, std::bind_front(have_common_pattern, name));
 }
 
-bool is_overwritten_product(const ProductRecord& record, const std::string& name, const TreeIndex& index) {
+bool is_overwritten_product(const ProductRecord& record, const ProductRequest& request,
+                            const TreeIndex& index) {
+  const std::string& name = request.version_name;
+  std::vector<std::string> record_names;
+  std::ranges::copy_if(record.keys, std::back_inserter(record_names), is_name_key);
+  if (const std::optional<std::string> base_name = find_base_name(record, request))
+    record_names.push_back(*base_name);
   const FileOverlap overlap(record, index);
-  if (overlap.has_equal_paths() || overlap.overwrites_product(has_key_with_pattern(record, name)))
+  if (overlap.has_equal_paths() ||
+      overlap.overwrites_product(has_key_with_pattern(record, name),
+                                 !name.empty() && is_named_as_other_product(name, record_names)))
     return true;
   // Release 3e2d03f has itself deleted the files that its version has dropped.
   if (name.empty()) return overlap.has_lineage();
@@ -327,7 +360,7 @@ bool is_overwritten_product(const ProductRecord& record, const std::string& name
 /// Returns whether an unconfirmed channel of `record` is that of its files.
 bool is_trusted_channel(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
   const std::string& name = request.version_name;
-  if (is_merged_record(record, request)) return false;
+  if (request.is_channel_refuted || is_merged_record(record, request)) return false;
   // If the version was installed before, the channel has gone back, or another product has replaced it.
   if (!record.keys.contains(name) && !FileOverlap(record, index).resembles_game_and_expansion()) return true;
   return std::ranges::all_of(record.keys, [&](const std::string& key) {
@@ -349,6 +382,47 @@ bool has_confirmed_name(const ProductRecord& record, std::string_view name) {
   return record.keys.contains(make_confirmation_key(name, record.files));
 }
 
+std::string make_ancestry_key(const Ancestry& ancestry, const FileTable& files) {
+  return make_confirmation_key(kAncestryKeyTag, files) + format_ancestry(ancestry);
+}
+
+std::optional<Ancestry> find_ancestry(const ProductRecord& record) {
+  const std::string prefix = make_confirmation_key(kAncestryKeyTag, record.files);
+  const auto key = record.keys.lower_bound(prefix);
+  if (key == record.keys.end() || !key->starts_with(prefix)) return std::nullopt;
+  return parse_ancestry(std::string_view(*key).substr(prefix.size()));
+}
+
+std::optional<std::string> find_base_name(const ProductRecord& record, const ProductRequest& request) {
+  const std::optional<Ancestry> installed = find_ancestry(record);
+  const NamedBase* base =
+      installed && request.ancestry ? request.ancestry->find_named_base(installed->version_hash) : nullptr;
+  return base != nullptr ? std::optional(base->name) : std::nullopt;
+}
+
+bool is_direct_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index) {
+  const auto is_alike = [&](const std::string& key) { return are_numbered_alike(request.version_name, key); };
+  const bool has_exact_name =
+      std::ranges::any_of(
+          record.keys,
+          [&](const std::string& key) { return is_alike(key) && has_confirmed_name(record, key); }) ||
+      std::ranges::all_of(record.keys,
+                          [&](const std::string& key) { return is_alike(key) || is_confirmation_key(key); });
+  const std::optional<Ancestry> installed = find_ancestry(record);
+  return has_exact_name && installed && request.ancestry &&
+         installed->is_direct_relative(*request.ancestry) &&
+         is_derived_version(record, request, index, false);
+}
+
+bool depends_on_base_names(const ProductRecord& record, const ProductRequest& request) {
+  if (std::ranges::any_of(record.keys, std::bind_front(are_numbered_alike, request.version_name)))
+    return true;
+  const std::optional<Ancestry> installed = find_ancestry(record);
+  if (!installed || !request.ancestry) return false;
+  return installed->has_common_version(*request.ancestry) &&
+         (!installed->has_indirect_bases || !installed->is_direct_relative(*request.ancestry));
+}
+
 bool is_requested_product(const ProductRecord& record, const ProductRequest& request,
                           const TreeIndex& index) {
   const std::string& name = request.version_name;
@@ -365,7 +439,10 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
 
 bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
                             const TreeIndex& index) {
-  return !FileOverlap(record, index).can_be_placeholders() ||
+  const BaseLink link =
+      find_base_link(record, request, [&](const std::string& name) { return record.keys.contains(name); });
+  return !FileOverlap(record, index)
+              .can_be_placeholders(link == BaseLink::kDirect || link == BaseLink::kBranch) ||
          std::ranges::any_of(record.keys, [&](const std::string& key) {
            return has_confirmed_name(record, key) &&
                   (key == request.requested_name || are_numbered_alike(request.version_name, key));
@@ -408,6 +485,18 @@ bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_pres
   return has_program(index.retired_files, is_present) && !has_program(index.files, is_changed);
 }
 
+bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, size_t distance) {
+  uint64_t present_bytes = 0;
+  uint64_t dropped_bytes = 0;
+  for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
+    const TreeEntry& entry = index.get_path_entry(path_index);
+    if (!is_present(entry)) continue;
+    present_bytes += entry.range.size_bytes;
+    dropped_bytes += entry.retired_version_count >= distance ? entry.range.size_bytes : 0;
+  }
+  return dropped_bytes > present_bytes / 3;
+}
+
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {
   return FileOverlap(record, index).has_lineage();
 }
@@ -434,8 +523,8 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
   std::optional<size_t> best_index;
   std::tuple<bool, bool, std::pair<size_t, uint64_t>> best_rank;
   for (const ProductRecord& record : records) {
-    const bool is_derived = is_derived_version(records, record, request, index);
-    if (!is_derived && !is_overwritten_product(record, request.version_name, index) &&
+    const bool is_derived = is_derived_version(record, request, index, records.size() == 1);
+    if (!is_derived && !is_overwritten_product(record, request, index) &&
         !is_nested_version(record, request, index))
       continue;
     const FileOverlap overlap(record, index);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "tree/tree_index.hpp"
+#include "update/ancestry.hpp"
 #include "update/path_inspector.hpp"
 
 namespace rankcast {
@@ -19,6 +20,10 @@ struct ProductRequest {
   std::string version_name;
   std::string requested_name;              ///< The channel, if there is one.
   std::optional<std::string> adopted_key;  ///< Of a record that it replaces; see UnnamedProductCheck.
+
+  /// The record with the unconfirmed channel has other files than the channel's earlier target.
+  bool is_channel_refuted = false;
+  std::optional<Ancestry> ancestry;  ///< See AncestryResolver.
 };
 
 struct ProductRecord {
@@ -43,6 +48,20 @@ std::string make_confirmation_key(std::string_view name, const FileTable& files)
 
 bool has_confirmed_name(const ProductRecord& record, std::string_view name);
 
+/// Like a confirmation, the key holds only for `files`, and no later version inherits it.
+std::string make_ancestry_key(const Ancestry& ancestry, const FileTable& files);
+std::optional<Ancestry> find_ancestry(const ProductRecord& record);
+
+/// Returns the name under which the files of `record` are a base of the requested version.
+std::optional<std::string> find_base_name(const ProductRecord& record, const ProductRequest& request);
+
+/// Returns whether the version replaces `record` because one is a base of the other, whatever the names of
+/// the bases are.
+bool is_direct_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
+
+/// Returns whether the names of the version's bases can change the decision about `record`.
+bool depends_on_base_names(const ProductRecord& record, const ProductRequest& request);
+
 /// Returns whether the requested name or channel identifies the files of `record`.
 bool is_requested_product(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
 
@@ -65,7 +84,11 @@ using EntryPredicate = std::function<bool(const TreeEntry&)>;
 bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,
                            const EntryPredicate& is_changed);
 
-/// Returns whether `--base` connects the two.
+/// For the same output. Returns whether the present files that the version drops from a base at `distance` or
+/// beyond hold a third of the bytes of all its present files, listed or dropped.
+bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, size_t distance);
+
+/// Returns whether one of the two has recorded most of the other's paths that it lacks as dropped.
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);
 
 /// Returns the index of the record that the version with `index` replaces. Without a name in `request`, it is

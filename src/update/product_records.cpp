@@ -4,6 +4,7 @@
 
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
+#include "tree/preload_plan.hpp"
 #include "update/index_cache.hpp"
 #include "update/state_file.hpp"
 
@@ -84,6 +85,35 @@ Result<std::vector<ProductRecord>> read_product_records(FileSystem& file_system,
       .value_or(*records);
 }
 
+/// Returns the cached index that has the files of `record`, or no bytes.
+Bytes read_record_index(FileSystem& file_system, const std::filesystem::path& output_path,
+                        const ProductRecord& record) {
+  for (const auto& path :
+       list_index_paths(file_system, StateDirectory::find_path(file_system, output_path))) {
+    Bytes bytes = read_whole_file(file_system, path).value_or(Bytes());
+    const Result<TreeIndex> cached = parse_tree_index(bytes);
+    if (cached && std::ranges::equal(cached->files.get_piece_hashes(), record.files.get_piece_hashes()))
+      return bytes;
+  }
+  return {};
+}
+
+bool has_requested_record(std::span<const ProductRecord> records, const ProductRequest& request,
+                          const TreeIndex& index) {
+  return std::ranges::any_of(
+      records, [&](const ProductRecord& record) { return is_requested_product(record, request, index); });
+}
+
+/// Earlier releases have stored no ancestry, but the cached index identifies the installed version.
+void add_missing_ancestries(FileSystem& file_system, const std::filesystem::path& output_path,
+                            std::span<ProductRecord> records) {
+  for (ProductRecord& record : records) {
+    if (find_ancestry(record)) continue;
+    if (const Bytes bytes = read_record_index(file_system, output_path, record); !bytes.empty())
+      record.keys.insert(make_ancestry_key({identify_directory_version(bytes).hash}, record.files));
+  }
+}
+
 /// Adds the keys of `record` to those of the version with `index`, which replaces it.
 void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const ProductRequest& request,
                           const TreeIndex& index) {
@@ -92,6 +122,10 @@ void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const 
     if (!is_confirmation_key(key)) keys.insert(key);
     if (is_related && has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
   }
+  // The name of a base confirms the record of an earlier release.
+  if (const std::optional<std::string> name = find_base_name(record, request);
+      name && is_related && (record.keys.contains(*name) || std::ranges::none_of(record.keys, is_name_key)))
+    keys.insert({*name, make_confirmation_key(*name, index.files)});
 }
 
 /// Returns the last name, or else the last key that is no confirmation.
@@ -128,21 +162,38 @@ Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& o
       .value_or(Bytes());
 }
 
-Bytes read_unconfirmed_index(FileSystem& file_system, const std::filesystem::path& output_path,
-                             const ProductRequest& request, const TreeIndex& index) {
+std::optional<UnconfirmedRecord> read_unconfirmed_record(FileSystem& file_system,
+                                                         const std::filesystem::path& output_path,
+                                                         const ProductRequest& request,
+                                                         const TreeIndex& index) {
   const auto records = read_product_records(file_system, output_path).value_or(std::vector<ProductRecord>());
   const auto record = std::ranges::find_if(records, [&](const ProductRecord& other) {
     return is_name_key(request.requested_name) && other.keys.contains(request.requested_name);
   });
-  if (record == records.end() || is_requested_product(*record, request, index)) return {};
-  for (const auto& path :
-       list_index_paths(file_system, StateDirectory::find_path(file_system, output_path))) {
-    Bytes bytes = read_whole_file(file_system, path).value_or(Bytes());
-    const Result<TreeIndex> cached = parse_tree_index(bytes);
-    if (cached && std::ranges::equal(cached->files.get_piece_hashes(), record->files.get_piece_hashes()))
-      return bytes;
-  }
-  return {};
+  if (record == records.end() || has_confirmed_name(*record, request.requested_name)) return std::nullopt;
+  return UnconfirmedRecord{record->keys, read_record_index(file_system, output_path, *record),
+                           is_requested_product(*record, request, index)};
+}
+
+bool needs_base_names(FileSystem& file_system, const std::filesystem::path& output_path,
+                      const ProductRequest& request, const TreeIndex& index) {
+  auto records = read_product_records(file_system, output_path).value_or(std::vector<ProductRecord>());
+  if (has_requested_record(records, request, index)) return false;
+  add_missing_ancestries(file_system, output_path, records);
+  if (std::ranges::any_of(
+          records, [&](const ProductRecord& record) { return is_direct_version(record, request, index); }))
+    return false;
+  if (std::ranges::any_of(
+          records, [&](const ProductRecord& record) { return depends_on_base_names(record, request); }))
+    return true;
+  const auto is_unrecorded_file = [&](const TreeEntry& entry) {
+    const std::string path = entry.get_path();
+    return std::ranges::none_of(
+               records,
+               [&](const ProductRecord& record) { return record.files.find_entry(path).has_value(); }) &&
+           file_system.get_link_status(output_path / path).value_or(std::nullopt).has_value();
+  };
+  return std::ranges::any_of(index.retired_files.get_entries(), is_unrecorded_file);
 }
 
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record) {
@@ -159,6 +210,13 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   InstalledProducts products;
   for (const std::string& name : {request.version_name, request.requested_name}) {
     if (!name.empty()) products.keys.insert({name, make_confirmation_key(name, index.files)});
+  }
+  if (request.ancestry) {
+    products.keys.insert(make_ancestry_key(*request.ancestry, index.files));
+    if (const NamedBase* base = request.ancestry->find_foreign_base(request.version_name))
+      products.foreign_base_distance = base->distance;
+    if (!has_requested_record(*records, request, index))
+      add_missing_ancestries(file_system, output_path, *records);
   }
   if (const std::optional<size_t> own_index = find_replaced_product(*records, request, index)) {
     products.own_product = std::move((*records)[*own_index]);

@@ -19,6 +19,8 @@ struct InstalledProducts {
 
   /// Without `own_product`: a name of another product that the version may have been meant to replace.
   std::optional<std::string> similar_product;
+
+  std::optional<size_t> foreign_base_distance;  ///< See Ancestry::find_foreign_base().
 };
 
 /// Returns no record if `fields` are malformed.
@@ -29,10 +31,22 @@ ProductRecord make_product_record(ProductKeys keys, const TreeIndex& index);
 /// Returns the encoded index of the product that state format 1 has recorded without a name, or no bytes.
 Bytes read_unnamed_index(FileSystem& file_system, const std::filesystem::path& output_path);
 
-/// Returns the encoded index of a record that has the requested channel, if that does not identify it.
-/// Otherwise returns no bytes. `index` is that of the requested version.
-Bytes read_unconfirmed_index(FileSystem& file_system, const std::filesystem::path& output_path,
-                             const ProductRequest& request, const TreeIndex& index);
+/// A record that has the requested channel without a confirmation.
+struct UnconfirmedRecord {
+  ProductKeys keys;
+  Bytes encoded_index;      ///< Empty if it is not cached.
+  bool is_trusted = false;  ///< The channel identifies the record, unless it is refuted.
+};
+
+/// `index` is that of the requested version.
+std::optional<UnconfirmedRecord> read_unconfirmed_record(FileSystem& file_system,
+                                                         const std::filesystem::path& output_path,
+                                                         const ProductRequest& request,
+                                                         const TreeIndex& index);
+
+/// Returns whether the names of the bases in `request` can decide which files the version deletes.
+bool needs_base_names(FileSystem& file_system, const std::filesystem::path& output_path,
+                      const ProductRequest& request, const TreeIndex& index);
 
 /// Returns whether `keys`, from InstalledProducts, are those of a version that replaces `record`.
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record);

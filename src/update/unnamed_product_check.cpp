@@ -11,17 +11,13 @@ namespace rankcast {
 void UnnamedProductCheck::check_product(FileSystem& file_system, const std::filesystem::path& output_path,
                                         const std::string& channel_name,
                                         const std::vector<std::filesystem::path>& channel_directories) {
+  request_ = {remote_->get_pack().content->name, channel_name};
   const auto read_state = [=, this, &file_system] {
     installed_index_ = read_unnamed_index(file_system, output_path);
-    if (installed_index_.empty() && !channel_name.empty()) {
-      product_key_ = channel_name;
-      installed_index_ = read_unconfirmed_index(
-          file_system, output_path, {remote_->get_pack().content->name, channel_name}, remote_->get_index());
-    }
-    if (installed_index_.empty()) return Result<>();
-    for (const std::filesystem::path& directory : channel_directories) {
-      if (const auto target = load_first_channel_target(file_system, directory, channel_name))
-        candidates_.push_back(*target);
+    if (!channel_name.empty()) add_channel_targets(file_system, output_path, channel_directories);
+    if (installed_index_.empty()) {
+      candidates_.clear();
+      return Result<>();
     }
     const Result<TreeIndex> index = parse_tree_index(installed_index_);
     if (index && product_key_.empty() &&
@@ -35,9 +31,31 @@ void UnnamedProductCheck::check_product(FileSystem& file_system, const std::file
                    [this](TimePoint /*now*/) { try_next_candidate(); });
 }
 
+void UnnamedProductCheck::add_channel_targets(FileSystem& file_system,
+                                              const std::filesystem::path& output_path,
+                                              const std::vector<std::filesystem::path>& channel_directories) {
+  for (const std::filesystem::path& directory : channel_directories) {
+    if (const auto target = load_first_channel_target(file_system, directory, request_.requested_name))
+      candidates_.push_back(*target);
+  }
+  if (!installed_index_.empty() || candidates_.empty()) return;
+  auto record = read_unconfirmed_record(file_system, output_path, request_, remote_->get_index());
+  if (!record) return;
+  product_key_ = request_.requested_name;
+  installed_index_ = std::move(record->encoded_index);
+  can_refute_channel_ = record->is_trusted;
+  // With numbered versions, the names show whether the record has merged several products.
+  std::erase_if(candidates_, [&](const ContentReference& target) {
+    return record->is_trusted &&
+           (!record->keys.contains(target.name) || are_numbered_alike(target.name, request_.version_name));
+  });
+}
+
 void UnnamedProductCheck::try_next_candidate() {
   if (is_equal_ || candidates_.empty()) {
-    handler_(is_equal_ ? std::optional(product_key_) : std::nullopt);
+    if (is_equal_) request_.adopted_key = product_key_;
+    request_.is_channel_refuted = can_refute_channel_ && has_other_index_ && !is_equal_;
+    handler_(request_);
     return;
   }
   const ContentReference candidate = candidates_.front();
@@ -75,6 +93,7 @@ void UnnamedProductCheck::compare_index() {
   }
   const auto compare = [this](size_t /*request_index*/, ByteSpan bytes) {
     is_equal_ = std::ranges::equal(bytes, installed_index_);
+    has_other_index_ |= !is_equal_;
     return Result<>();
   };
   remote_->get_fetcher().fetch_frames({{&pack_, *index_frame_}}, compare,

@@ -1,19 +1,20 @@
 // Finds out whether a version replaces the product that state format 1 has recorded without a name, or one
 // whose channel is unconfirmed. That holds if the installed index is that of an earlier target of the channel
 // or, without a name, of a base with a preceding name. A saved channel record alone proves nothing, because
-// all outputs of a directory share it.
+// all outputs of a directory share it. An earlier target with another index can refute the channel.
 #pragma once
 
 #include <deque>
 
+#include "update/product_identity.hpp"
 #include "update/remote_tree.hpp"
 
 namespace rankcast {
 
 class UnnamedProductCheck {
  public:
-  /// It receives a key of the replaced product.
-  using ResultHandler = std::function<void(const std::optional<std::string>& product_key)>;
+  /// It receives the request with its `adopted_key` and `is_channel_refuted`.
+  using ResultHandler = std::function<void(const ProductRequest&)>;
 
   /// `remote` is the version that the fetch installs.
   UnnamedProductCheck(DiskTasks& tasks, RemoteTree& remote, ResultHandler handler)
@@ -24,6 +25,8 @@ class UnnamedProductCheck {
                      const std::vector<std::filesystem::path>& channel_directories);
 
  private:
+  void add_channel_targets(FileSystem& file_system, const std::filesystem::path& output_path,
+                           const std::vector<std::filesystem::path>& channel_directories);
   void try_next_candidate();
   void fetch_footer(const ContentReference& candidate, const std::shared_ptr<const Manifest>& content);
   void compare_index();
@@ -31,6 +34,7 @@ class UnnamedProductCheck {
   DiskTasks* tasks_;
   RemoteTree* remote_;
   ResultHandler handler_;
+  ProductRequest request_;
   std::string product_key_;  ///< kUnknownProductKey, or the channel.
   Bytes installed_index_;
   std::deque<ContentReference> candidates_;
@@ -38,6 +42,8 @@ class UnnamedProductCheck {
   Pack raw_pack_;
   std::optional<ByteRange> index_frame_;
   bool is_equal_ = false;
+  bool has_other_index_ = false;
+  bool can_refute_channel_ = false;
 };
 
 }  // namespace rankcast

@@ -45,6 +45,20 @@ std::vector<uint64_t> list_name_numbers(std::string_view name) {
   return numbers;
 }
 
+bool lacks_number(std::string_view name) {
+  const std::string loose_pattern = make_loose_name_pattern(name);
+  return make_name_pattern(name) == name && loose_pattern.find("-*") == std::string::npos &&
+         loose_pattern.find("_*") == std::string::npos;
+}
+
+std::string remove_numbers(std::string_view name) {
+  std::string words(name);
+  std::erase_if(words, [](char character) {
+    return character == '.' || kDigits.find(character) != std::string_view::npos;
+  });
+  return words;
+}
+
 }  // namespace
 
 std::string make_name_pattern(std::string_view name) {
@@ -93,6 +107,18 @@ bool are_numbered_alike(std::string_view left, std::string_view right) {
          (!left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right));
 }
 
+bool differ_only_in_numbers(std::string_view left, std::string_view right) {
+  return are_numbered_alike(left, right) && remove_numbers(left) == remove_numbers(right);
+}
+
+bool is_named_as_other_product(std::string_view name, std::span<const std::string> other_names) {
+  if (other_names.empty() || (lacks_number(name) && std::ranges::all_of(other_names, lacks_number)))
+    return false;
+  return std::ranges::none_of(other_names, [&](std::string_view other) {
+    return are_numbered_alike(name, other) || remove_numbers(name) == remove_numbers(other);
+  });
+}
+
 bool has_lower_number(std::string_view left, std::string_view right) {
   return std::pair(list_name_numbers(left), left.size()) < std::pair(list_name_numbers(right), right.size());
 }
@@ -103,11 +129,6 @@ std::string_view get_common_directory(std::string_view left, std::string_view ri
 }
 
 bool have_separate_series(std::vector<std::string_view> names) {
-  const auto lacks_number = [](std::string_view name) {
-    const std::string loose_pattern = make_loose_name_pattern(name);
-    return make_name_pattern(name) == name && loose_pattern.find("-*") == std::string::npos &&
-           loose_pattern.find("_*") == std::string::npos;
-  };
   std::erase_if(names, lacks_number);
   if (names.empty()) return false;
   const auto [first, last] = std::ranges::minmax(names);

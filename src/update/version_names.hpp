@@ -1,6 +1,7 @@
 // Finds the version numbers in names.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,13 @@ bool have_common_pattern(std::string_view left, std::string_view right);
 /// Also holds if the names differ only from the start of their last number on, as "build-7" and "build-8" or
 /// "2.0" and "2.0-hotfix" do.
 bool are_numbered_alike(std::string_view left, std::string_view right);
+
+/// Holds for "build-7" and "build-8", but not for "2.0" and "2.0-hotfix".
+bool differ_only_in_numbers(std::string_view left, std::string_view right);
+
+/// Returns whether `name` or one of `other_names` has a version number, and `name` differs from each of them
+/// in more than numbers and a suffix. That holds for "moon/1" and "game/1", but not for "alpha" and "beta".
+bool is_named_as_other_product(std::string_view name, std::span<const std::string> other_names);
 
 /// Compares the numbers in the names, from the first one on. If they are equal, the shorter name is lower.
 bool has_lower_number(std::string_view left, std::string_view right);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
+#include "tree/waypoint.hpp"
 #include "update/product_records.hpp"
 #include "update/version_names.hpp"
 
@@ -18,6 +19,15 @@ class ProductIdentityTest : public TreeFixture {
   Version publish_product(std::string name, const Snapshot& files, const std::vector<Version>& bases = {}) {
     const auto manifest = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(files), bases));
     manifest->name = std::move(name);
+    std::vector<Waypoint> waypoints;
+    for (const Version& base : bases) {
+      const BaseVersion fetched = fetch_base(base);
+      waypoints.push_back({fetched.get_pack(), fetched.footer.index_frame, identify_version(fetched.index)});
+    }
+    if (bases.empty()) return manifest;
+    const Version record =
+        publish_content(encode_frame(encode_waypoints(waypoints), 1, {}), ContentFormat::kFile);
+    contents.records[locate_bases_record({manifest}).name] = contents.records.at(record->name);
     return manifest;
   }
 
@@ -102,6 +112,14 @@ TEST_F(ProductIdentityTest, CommonProgramsAndSmallFilesDoNotMakeOneProduct) {
   game.merge(Snapshot(common));
   expansion.merge(Snapshot(common));
   expect_separate_products("/game/1", game, "/expansion/1", expansion);
+}
+
+// The names "alpha" and "beta" would make these two one product.
+TEST_F(ProductIdentityTest, NumberedNamesSeparateProductsThatOverwriteHalfOfEachOther) {
+  const Snapshot game{{"game", make_program("1")}, {"a.pak", make_pak(1)}, {"world.pak", make_pak(2)}};
+  const Snapshot expansion{{"game", make_program("2")}, {"a.pak", make_pak(1)}, {"moon.pak", make_pak(3)}};
+  for (const char* name : {"/moon/1", "/game/moon"})
+    expect_separate_products("/game/1", game, name, expansion);
 }
 
 TEST_F(ProductIdentityTest, VersionWithABaseAndTheProgramCanHaveAnyNumber) {
@@ -215,6 +233,62 @@ TEST_F(ProductIdentityTest, BranchesOfOneBaseReplaceEachOtherUnlikeItsExpansions
   expect_installation(expansion, make_directory_snapshot(both));
 }
 
+// The files are the same in both cases, so only the name of the common base can decide.
+TEST_F(ProductIdentityTest, NameOfTheCommonBaseSeparatesBranchesFromExpansions) {
+  const auto make_tree = [](char label) {
+    return Snapshot{{"engine.exe", make_pak(1)}, {fmt::format("{}.pak", label), make_pak(label)}};
+  };
+  const Version base = publish_product("/game/1", make_tree('a'));
+  const Version branch = publish_product("/game/3", make_tree('c'), {base});
+  expect_same_product(publish_product("/game/2", make_tree('b'), {base}), make_tree('b'),
+                      publish_product("/game/4", make_tree('d'), {branch}), make_tree('d'));
+
+  remove_output();
+  ASSERT_TRUE(install_version(publish_product("/dlc/2", make_tree('b'), {base})));
+  Snapshot both = make_tree('b');
+  both.merge(make_tree('c'));
+  expect_installation(publish_product("/dlc/3", make_tree('c'), {base}), make_directory_snapshot(both));
+}
+
+TEST_F(ProductIdentityTest, NumberedExpansionsOfOneTemplateKeepTheirFiles) {
+  const Version base = publish_product("/dlc/0", {{"soon.txt", make_text("a")}});
+  Snapshot both;
+  for (const int number : {1, 2}) {
+    const Snapshot files{{"setup.exe", make_text(std::to_string(number))},
+                         {fmt::format("{}.pak", number), make_pak(number)}};
+    for (const auto& [path, entry] : files) both[path] = entry;
+    expect_installation(publish_product(fmt::format("/dlc/{}", number), files, {base}),
+                        make_directory_snapshot(both));
+  }
+}
+
+// An index lists the dropped paths of 8 versions, and a plan the bases of 17.
+TEST_F(ProductIdentityTest, DistantBaseIsTheSameProduct) {
+  const auto make_tree = [](int number) {
+    return Snapshot{{fmt::format("{}.pak", number), make_pak(number)}};
+  };
+  const Version first = publish_product("/game/0", make_tree(0));
+  Version last = first;
+  for (int number = 1; number <= 12; ++number)
+    last = publish_product(fmt::format("/game/{}", number), make_tree(number), {last});
+  expect_same_product(first, make_tree(0), last, make_tree(12));
+}
+
+TEST_F(ProductIdentityTest, LaterVersionOfAnExpansionKeepsTheGameInAnOutputWithoutRecords) {
+  const Snapshot game{{"game", make_program("1")}, {"world.pak", make_pak(1)}};
+  const Snapshot first{{"game", make_program("2")}, {"old.pak", make_pak(2)}};
+  Snapshot second{{"game", make_program("3")}, {"new.pak", make_pak(3)}};
+  const Version base = publish_product("/moon/1", first, {publish_product("/game/1", game)});
+  const Version version = publish_product("/moon/2", second, {base});
+  write_snapshot(disk, make_directory_snapshot(first));
+  expect_installation(version, make_directory_snapshot(second));
+
+  remove_output();
+  write_snapshot(disk, make_directory_snapshot(game));
+  second.merge(Snapshot(game));
+  expect_installation(version, make_directory_snapshot(second));
+}
+
 TEST_F(ProductIdentityTest, ExpansionThatAddsNoPathKeepsTheGame) {
   Snapshot textures;
   for (uint64_t index = 0; index < 4; ++index) textures[fmt::format("{}.dds", index)] = make_pak(index);
@@ -315,6 +389,17 @@ TEST_F(ProductIdentityTest, VersionsWithUnrelatedNamesShareTheProgramAndMostPath
   const Snapshot second{{"game", make_program("2")}, {"a.pak", make_pak(1)}, {"new.pak", make_pak(3)}};
   expect_same_product(publish_product("/game/alpha", first), first, publish_product("/game/beta", second),
                       second);
+}
+
+TEST(ProductKeyTest, AncestryHoldsOnlyForItsFiles) {
+  TreeIndex index;
+  const Ancestry ancestry{{1}, {{2}, {3}}, true};
+  ProductRecord record = make_product_record({"/game/1", make_ancestry_key(ancestry, index.files)}, index);
+  EXPECT_EQ(format_ancestry(find_ancestry(record).value_or(Ancestry())), format_ancestry(ancestry));
+  record.files.add_entry({"new.pak", EntryType::kFile, 0, 1});
+  EXPECT_FALSE(find_ancestry(record));
+  for (const char* text : {"", "01", "xy"}) EXPECT_FALSE(parse_ancestry(text));
+  EXPECT_FALSE(parse_ancestry(format_ancestry(ancestry) + "00"));
 }
 
 TEST(ProductKeyTest, PrecedingNamesLowerEachFieldOfTheVersionNumber) {
