@@ -252,6 +252,8 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
   requested_contents_ = {manifest_->content_id};
   phase_ = Phase::kTransferring;
   repetition_count_ = 0;
+  has_probed_routers_ = false;
+  unavailable_contents_.clear();
   output_error_.reset();
   requested_count_ = 0;
   progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
@@ -320,7 +322,9 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const TimePoint deadline =
       std::min({path_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
-  last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
+  // No record can arrive over exhausted paths.
+  if (!paths_->are_budgets_exhausted())
+    last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
   if (!result_ && phase_ == Phase::kConfirming && !paths_->is_paused() && resolver_->is_record_confirmed()) {
     // A router may have ended the session, and the answer would then be of any age.
     if (was_suspended_ && repetition_count_++ < kMaxRepetitionCount) {

@@ -125,6 +125,12 @@ void PathSet::resume_paths() {
   update_time_ = TimePoint::min();
 }
 
+bool PathSet::are_budgets_exhausted() const {
+  return !std::ranges::all_of(paths_, &Path::is_removed) && std::ranges::all_of(paths_, [](const Path& path) {
+    return path.is_removed || path.is_budget_exhausted();
+  });
+}
+
 void PathSet::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
   const auto referral = parse_discovery_message_as<Referral>(channel, message);
   if (!referral) return;

@@ -27,6 +27,9 @@ class PathSet final : private FaceListener {
   void resume_paths();
   [[nodiscard]] bool is_paused() const { return is_paused_; }
 
+  /// Returns whether paths remain, and each has exhausted its budget.
+  [[nodiscard]] bool are_budgets_exhausted() const;
+
   void count_received_datagram(TimePoint now, const NetworkPath& network_path, ByteSpan datagram);
   void count_sent_datagrams(const NetworkPath& network_path, size_t size_bytes, size_t count);
 
