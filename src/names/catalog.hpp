@@ -41,6 +41,10 @@ class Catalog {
   [[nodiscard]] bool is_trusted(const Manifest& manifest) const {
     return is_key_trusted(manifest.publisher_key, manifest.name);
   }
+  [[nodiscard]] bool is_untrusted_channel(std::string_view name) const {
+    const ChannelPointer* pointer = get_records(name).find_channel_pointer();
+    return pointer != nullptr && !is_key_trusted(pointer->publisher_key, name);
+  }
 
   /// Returns whether a majority of the origins rejects the key for `name`.
   [[nodiscard]] bool is_key_rejected(const PublicKey& public_key, std::string_view name) const;

@@ -261,7 +261,7 @@ DirectoryReply NameDirectory::make_reply(const OpenRequest& open,
 std::optional<DirectoryStatus> NameDirectory::find_publication_status(
     const ContentReference& reference) const {
   std::optional<DirectoryStatus> status;
-  if (is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
+  if (catalog_->is_untrusted_channel(reference.name)) return DirectoryStatus::kUntrusted;
   for (const auto& manifest : catalog_->resolve_reference(reference)) {
     if (manifest->is_alias()) continue;
     if (catalog_->is_trusted(*manifest)) return DirectoryStatus::kOk;
@@ -292,11 +292,6 @@ std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest&
     std::ranges::move(rows, std::back_inserter(reply.rows));
   }
   return page_names;
-}
-
-bool NameDirectory::is_untrusted_channel(const std::string& name) const {
-  const ChannelPointer* pointer = catalog_->get_records(name).find_channel_pointer();
-  return pointer != nullptr && !catalog_->is_key_trusted(pointer->publisher_key, name);
 }
 
 std::vector<DirectoryRow> NameDirectory::find_rows(const std::string& name, const OpenRequest& open) const {

@@ -67,7 +67,6 @@ class NameDirectory {
                                                   std::span<const OriginReport> reports) const;
   [[nodiscard]] DirectoryReply make_name_reply(const OpenRequest& open,
                                                std::span<const OriginReport> reports) const;
-  [[nodiscard]] bool is_untrusted_channel(const std::string& name) const;
 
   /// Returns kOk or kUntrusted, or nothing if the catalog has no such publication.
   [[nodiscard]] std::optional<DirectoryStatus> find_publication_status(

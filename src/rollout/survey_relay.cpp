@@ -18,6 +18,12 @@ constexpr size_t kMaxSurveyBytes = size_t{4} << 20;
 /// An upper bound of the encoding of a node without its name and its status.
 constexpr size_t kNodeOverheadBytes = 32;
 
+/// Stands for the routers that only this node leads to. Its ID differs, because the node may have answered.
+NodeDescription describe_network_behind(NodeId node_id, const std::string& label) {
+  return {.node_id = NodeId{~static_cast<uint64_t>(node_id)},
+          .name = ("the network behind " + label).substr(0, kMaxNodeNameBytes)};
+}
+
 }  // namespace
 
 SurveyRelay::SurveyRelay(FaceTable& faces, StatusGetter get_status)
@@ -45,13 +51,19 @@ void SurveyRelay::handle_request(TimePoint now, FaceId face_id, const SurveyRequ
     send_reply({.survey_id = request.survey_id, .is_last = true});
     return;
   }
+  const FaceTableOptions& options = faces_->get_options();
+  const NodeDescription node{options.node_id, options.role, options.identity->get_certificate().name};
   if (!is_request_admissible(face_id, request)) {
     ++drop_count_;
+    // A silent origin counts as down, which fails no prefetch.
+    if (node.role == Role::kOrigin && faces_->find_face(face_id)->remote_role != Role::kPublisher) {
+      send_reply({.survey_id = request.survey_id,
+                  .is_last = true,
+                  .silent_nodes = {describe_network_behind(node.node_id, node.name)}});
+    }
     return;
   }
-  const FaceTableOptions& options = faces_->get_options();
   Survey& survey = forward_request(now, request, face_id, send_reply);
-  const NodeDescription node{options.node_id, options.role, options.identity->get_certificate().name};
   add_report(now, survey, {node, get_status_ ? get_status_(now, request) : Bytes()});
 }
 
@@ -137,13 +149,8 @@ TimePoint SurveyRelay::advance_survey(TimePoint now, Survey& survey) {
     });
   }
   if (now >= end_time) {
-    // Such a child has reported itself, so its own description would count as answered.
-    for (const auto& [face_id, child] : std::exchange(survey.children, {})) {
-      add_silent_node(
-          now, survey,
-          {.node_id = NodeId{~static_cast<uint64_t>(child.node.node_id)},
-           .name = ("the network behind " + child.node.get_label()).substr(0, kMaxNodeNameBytes)});
-    }
+    for (const auto& [face_id, child] : std::exchange(survey.children, {}))
+      add_silent_node(now, survey, describe_network_behind(child.node.node_id, child.node.get_label()));
   }
   const bool is_last = survey.reply.is_last = survey.children.empty();
   if (is_last || now >= survey.send_time) flush_reply(survey);

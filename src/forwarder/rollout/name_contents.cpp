@@ -3,6 +3,7 @@
 namespace rankcast {
 
 ManifestList list_name_contents(const Catalog& catalog, const ContentReference& reference) {
+  if (catalog.is_untrusted_channel(reference.name)) return {};
   const ManifestList matches = catalog.resolve_reference(reference);
   const auto manifest = matches.empty() ? nullptr : matches.front();
   if (!manifest || manifest->is_alias() || !catalog.is_trusted(*manifest)) return {};
