@@ -146,7 +146,12 @@ void FetchJob::look_up_name(const std::string& name, const RecordHandler& handle
     // An alternate router or a backup path may reach the origins. In an outage, only one lookup pays for
     // this.
     paths_->open_all_routers(now);
-    lookup_->look_up_name(name, finish_lookup, true);
+    const auto finish_repetition = [this, finish_lookup](TimePoint time, const RecordPointer& result) {
+      // The backup paths would otherwise carry data that the other paths deliver.
+      if (!result) paths_->end_router_probe();
+      finish_lookup(time, result);
+    };
+    lookup_->look_up_name(name, finish_repetition, true);
   });
 }
 

@@ -197,6 +197,8 @@ void PathSet::open_all_routers(TimePoint now) {
   opens_all_routers_ = true;
 }
 
+void PathSet::end_router_probe() { probe_end_time_ = backup_end_time_ = update_time_ = TimePoint::min(); }
+
 TimePoint PathSet::poll(TimePoint now) {
   if (now < update_time_) return update_time_;
   const uint64_t failure_count = consumer_->get_counters().verification_failures;

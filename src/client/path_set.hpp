@@ -47,6 +47,9 @@ class PathSet final : private FaceListener {
   /// Like probe_all_routers(), but the next poll() opens all of them at once.
   void open_all_routers(TimePoint now);
 
+  /// Ends both early. The next poll() closes the backup paths, unless the others are stalled.
+  void end_router_probe();
+
   /// Call it before Consumer::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
