@@ -6,7 +6,8 @@ Found by a model developer, in a run of `large_catalog_fails_distant_commands` w
 
 **Cause.** `--timeout` is the longest time without progress, but only a page counted as progress, and a router sends none until it has a whole log.
 
-**Fix.** The reply "no origin has answered yet" carries the highest version that the router has copied, in a field that earlier clients ignore for that status. A rise restarts the timeout.
+**Fix.** The reply "no origin has answered yet" carries the sum of the versions that the router has copied, in a field that earlier clients ignore for that status. A rise restarts the timeout.
+A client that requires proofs gets that reply until a read quorum of the logs has loaded; a tester saw the first version time out once one log was complete.
 
 **Rejected option.** Counting every such reply as progress would let `list` wait for good on a router whose load is stuck.
 

@@ -6,7 +6,7 @@ Case `live_backup_restores_withdrawn_content`, found by an independent model tes
 
 **Cause.** The backup had the files and the tombstone, but no publication record. Only `purge` deleted files without a record.
 
-**Fix.** A restored origin deletes them once it has caught up, unless an unfinished vote names them. If too few stores were reliable, a router may still return their record, so they stay, and count as uploads for `purge`.
+**Fix.** A restored origin deletes them once it has caught up, unless an unfinished vote names them. If the network [may ever have lost changes](restart-deletes-content-of-lost-change.md), a router may still return their record, so they stay, and count as uploads for `purge`.
 
 **Cost.** None.
 

@@ -30,11 +30,12 @@ bool has_majority(const DirectoryReply& reply) {
   return reply.origin_count > 0 && reply.confirmation_count >= get_majority(reply.origin_count);
 }
 
-/// Returns the highest version to which the log of a reachable origin has been copied, scaled to 16 bits.
+/// Returns the sum of the versions to which the logs of the reachable origins have been copied, scaled to 16
+/// bits.
 uint16_t get_load_progress(const Catalog& catalog, const DistanceVector& routes) {
   uint64_t version = 0;
   for (const NodeId origin_id : routes.list_remote_origins()) {
-    if (const LogState* log = catalog.find_log(origin_id)) version = std::max(version, log->version);
+    if (const LogState* log = catalog.find_log(origin_id)) version += log->version;
   }
   return static_cast<uint16_t>(
       std::min<uint64_t>(version / ((kMaxCatalogEntries / UINT16_MAX) + 1), UINT16_MAX));
@@ -213,6 +214,9 @@ DirectoryReply NameDirectory::make_listing_reply(const OpenRequest& open,
     reply.status = DirectoryStatus::kUnconfirmed;
     return reply;
   }
+  // The client would discard a page that no read quorum proves.
+  if (open.request.denial_nonce != 0 && !has_read_quorum(reply) && queries_->has_loading_logs())
+    return {.request_id = open.request.request_id, .status = DirectoryStatus::kLoading};
   const std::vector<std::string_view> page_names = add_listing_page(open, reply);
   const auto is_replicated = [&](std::string_view name) {
     return is_record_replicated(*catalog_, name, reports);

@@ -189,7 +189,6 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   if (const size_t store_count = std::max(origin_count, previous_origin_count_);
       count_reliable_stores(store_count) < get_read_quorum(store_count) && has_history(reports)) {
     spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
-    may_have_lost_changes_ = true;
     // Publishers take the epoch from the round. No name changes often enough to overtake the clock.
     record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, unix_time - get_slot(unix_time));
   }

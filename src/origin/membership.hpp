@@ -27,8 +27,8 @@ class Membership {
   /// Returns why the origin cannot vote, unless it is VoterState::kCurrent.
   [[nodiscard]] Result<> check_current() const;
 
-  /// Returns whether too few stores were reliable when the origin caught up.
-  [[nodiscard]] bool may_have_lost_changes() const { return may_have_lost_changes_; }
+  /// Returns whether any origin may ever have caught up with too few reliable stores, which raises the epoch.
+  [[nodiscard]] bool may_have_lost_changes() const { return get_epoch(record_.max_round) > 0; }
 
   /// Earlier runs of this origin may have promised any ballot up to this round.
   [[nodiscard]] uint64_t get_initial_round() const { return initial_round_; }
@@ -75,7 +75,6 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   WitnessProof witness_proof_;
   bool is_new_store_;
-  bool may_have_lost_changes_ = false;
   bool is_discovering_ = true;
   bool has_unregistered_origin_ = false;          ///< A read has not made every reachable origin a member.
   std::map<NodeId, MemberId> member_ids_by_run_;  ///< The runs of members that have reported.

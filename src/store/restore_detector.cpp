@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "content/name.hpp"
+#include "store/store_paths.hpp"
 
 namespace rankcast {
 namespace {
@@ -46,7 +47,9 @@ Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint,
   }
   const int64_t record_count_change =
       static_cast<int64_t>(record_count) - find_newest_marker(*file_names).record_count;
-  is_intact_ = has_original && !has_copy && record_count_change >= 0;
+  is_intact_ = has_original && !has_copy && record_count_change >= 0 &&
+               !has_restored_file(get_record_directory(directory_.parent_path())) &&
+               !has_restored_file(get_mirror_directory(directory_.parent_path()));
   if (!is_intact_) fingerprint_ = new_fingerprint;
   return record_count_change;
 }
@@ -65,7 +68,7 @@ bool RestoreDetector::has_restored_file(const std::filesystem::path& directory) 
   for (const FileStatus& status : list_statuses(directory_))
     marker_time_ns = std::max(marker_time_ns, status.change_time_ns);
   return std::ranges::any_of(list_statuses(directory), [&](const FileStatus& status) {
-    return status.change_time_ns > marker_time_ns && status.modification_time_ns <= marker_time_ns;
+    return status.change_time_ns > marker_time_ns && status.modification_time_ns < marker_time_ns;
   });
 }
 

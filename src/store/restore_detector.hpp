@@ -16,8 +16,8 @@ class RestoreDetector {
   RestoreDetector(FileSystem& file_system, const std::filesystem::path& store_directory)
       : file_system_(&file_system), directory_(store_directory / "fingerprint") {}
 
-  /// Keeps the stored fingerprint if every marker is the original and no record is missing, and takes
-  /// `new_fingerprint` otherwise. Returns the argument for replace_marker() that stores `record_count`.
+  /// Keeps the stored fingerprint if every marker is the original and no record is missing or put back, and
+  /// takes `new_fingerprint` otherwise. Returns the argument for replace_marker() that stores `record_count`.
   Result<int64_t> load_fingerprint(const Digest& new_fingerprint, size_t record_count);
 
   /// Returns whether load_fingerprint() has kept the stored fingerprint.

@@ -7,7 +7,8 @@
 namespace rankcast {
 namespace {
 
-/// A warning must not hold up a rollback. An origin of release 3e2d03f never sends a history.
+/// A warning must not hold up a rollback. An origin of release 3e2d03f never sends a history. The reads
+/// of that query keep their timeout, because they take no longer than the vote.
 constexpr Duration kSwitchQueryTimeout = 3s;
 
 /// A command that has voted before the switch was stored cannot warn of it.
@@ -165,7 +166,8 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
 }
 
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
-                                                const std::string& channel_name) {
+                                                const std::string& channel_name,
+                                                Duration max_history_timeout) {
   const RecordSet current = read_name(context, channel_name);
   std::map<uint64_t, NameRecord> records;
   std::optional<NameRecord> scheduled_switch;
@@ -177,7 +179,9 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
     if (supersedes(record, stored)) stored = record;
   };
   if (current.find_channel_pointer() != nullptr) add_record(*current.find_current_record());
-  const auto [all_replies, origins] = run_store_request(context, HistoryRequest{channel_name}, 1);
+  PublisherContext history_context = context;
+  history_context.timeout = std::min(context.timeout, max_history_timeout);
+  const auto [all_replies, origins] = run_store_request(history_context, HistoryRequest{channel_name}, 1);
   for (const OriginReplies& replies : all_replies) {
     for (const NameRecord& record : replies.history) {
       if (is_valid(record)) add_record(record);
@@ -201,9 +205,8 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
 
 std::optional<std::string> find_scheduled_target(const PublisherContext& context,
                                                  const std::string& channel_name) try {
-  PublisherContext query_context = context.copy_without_handlers();
-  query_context.timeout = std::min(context.timeout, kSwitchQueryTimeout);
-  const ChannelChange change = list_channel_history(query_context, channel_name).back();
+  const ChannelChange change =
+      list_channel_history(context.copy_without_handlers(), channel_name, kSwitchQueryTimeout).back();
   return change.is_scheduled ? std::optional(change.target->name) : std::nullopt;
 } catch (const CommandError& /*error*/) {
   return std::nullopt;

@@ -25,9 +25,11 @@ struct ChannelChange {
   bool is_scheduled = false;  ///< It has not happened yet.
 };
 
-/// Returns the oldest change first.
+/// Returns the oldest change first. `max_history_timeout` limits the wait for the histories of the named
+/// origins.
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
-                                                const std::string& channel_name);
+                                                const std::string& channel_name,
+                                                Duration max_history_timeout = Duration::max());
 
 /// Returns the name to which the channel will switch. It ignores errors, because it only serves a warning.
 std::optional<std::string> find_scheduled_target(const PublisherContext& context,
