@@ -145,8 +145,12 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
           .value_or(std::vector<NameRecord>());
   const auto installer =
       std::make_shared<TreeInstaller>(file_system, executor, path, staging, options, source);
-  FormatOutputs outputs{staging.map([&](const auto& area) { return make_file_output(area, executor); }),
-                        nullptr, std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
+  // A conversion of the Result would allocate in a noexcept function.
+  const auto make_plain_output = [&](const auto& area) -> std::shared_ptr<FetchOutput> {
+    return make_file_output(area, executor);
+  };
+  FormatOutputs outputs{staging.map(make_plain_output), nullptr,
+                        std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
   outputs.set_updating_tree(installer, file_system, path);
   if (options.defers_commit) {
     outputs.defer_plain_commit = [&file_system, path, staging, source, options](const Manifest& manifest) {
