@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "update/change_planner.hpp"
 #include "update/directory_commit.hpp"
+#include "update/format1_leftovers.hpp"
 #include "update/installation.hpp"
 #include "update/preload_store.hpp"
 #include "update/staged_commit.hpp"
@@ -55,6 +56,7 @@ class DirectoryInstallation final : public Installation {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
     RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, products_, *index_, plan_));
     if (!products_.own_product && !products_.similar_product && keeps_retired_files(local, products_))
       products_.similar_product = "";
     similar_product_ = std::exchange(products_, {}).similar_product;

@@ -15,9 +15,6 @@ constexpr std::string_view kProductsName = "products";
 constexpr std::string_view kProductsCopyName = "products-copy";
 constexpr std::string_view kMixedProductName = "mixed-product";
 
-/// State format 1 has this list of paths without hashes. Its cached index then serves as the record.
-constexpr std::string_view kFormat1PathListName = "installed";
-
 /// Turns `record` into that of the version with `index`, except for its keys and files. A directory that a
 /// version drops stays while it has other files, so the player can move it at any later time.
 void update_retired_paths(ProductRecord& record, const TreeIndex& index) {

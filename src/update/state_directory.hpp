@@ -10,6 +10,9 @@ namespace rankcast {
 inline constexpr std::string_view kPreloadDirectoryName = "preload";
 inline constexpr std::string_view kChannelDirectorySuffix = ".rankcast-channels";
 
+/// State format 1 has this list of paths without hashes. Its cached index then serves as the record.
+inline constexpr std::string_view kFormat1PathListName = "installed";
+
 inline std::filesystem::path remove_trailing_separator(const std::filesystem::path& path) {
   return path.has_filename() ? path : path.parent_path();
 }
