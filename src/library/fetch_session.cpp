@@ -168,17 +168,22 @@ FetchSession::~FetchSession() try {
 bool FetchSession::is_staged_version_replaced(const Manifest* manifest, uint64_t sequence_number,
                                               const std::optional<ContentReference>& withdrawn) {
   const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
-  return staged &&
-         ((withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
-          (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged &&
-           sequence_number >= read_staged_sequence_number(file_system_, changed_output_path_)));
+  // An outdated router can have an earlier build of the name, or the withdrawal of one.
+  if (!staged || sequence_number < read_staged_sequence_number(file_system_, changed_output_path_))
+    return false;
+  return (withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
+         (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged);
 }
 
 void FetchSession::check_staged_version(const FetchNode& node) {
   if (changed_output_path_.empty()) return;
   const bool is_successful = node.get_result()->has_value();
   if (is_successful && mode_ == Mode::kStage) return;
-  if (is_staged_version_replaced(node.get_resolution().manifest.get(), node.get_resolution().sequence_number,
+  // The resolver has then accepted the withdrawal, whose number is unknown if its signer is not trusted.
+  const bool is_denied = !is_successful && node.get_result()->error().code == ErrorCode::kNotFound &&
+                         !node.get_resolution().manifest;
+  if (is_staged_version_replaced(node.get_resolution().manifest.get(),
+                                 is_denied ? UINT64_MAX : node.get_resolution().sequence_number,
                                  node.find_withdrawn_reference())) {
     // The next fetch resumes an unfinished download of the new build.
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
@@ -193,9 +198,10 @@ void FetchSession::check_staged_version(const FetchNode& node) {
 void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
   const Resolution resolution = node.get_resolution();
   if (changed_output_path_.empty() || !resolution.is_waiting) return;
-  const std::pair records(resolution.manifest, node.find_withdrawn_reference());
+  const auto withdrawn = node.find_withdrawn_reference();
+  const std::tuple records(resolution.manifest, withdrawn, resolution.sequence_number);
   if (records == checked_records_) return;
-  if (!is_staged_version_replaced(records.first.get(), resolution.sequence_number, records.second) ||
+  if (!is_staged_version_replaced(resolution.manifest.get(), resolution.sequence_number, withdrawn) ||
       remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
     checked_records_ = records;
 }

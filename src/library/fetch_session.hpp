@@ -53,7 +53,7 @@ class FetchSession {
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
 
-  std::pair<std::shared_ptr<const Manifest>, std::optional<ContentReference>> checked_records_;
+  std::tuple<std::shared_ptr<const Manifest>, std::optional<ContentReference>, uint64_t> checked_records_;
   std::optional<RemovalScope> obsolete_scope_;  ///< What the destructor removes.
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;

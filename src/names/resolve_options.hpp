@@ -35,7 +35,7 @@ struct Resolution {
   uint64_t channel_version = 0;              ///< The sequence number of the channel's record, or 0.
   bool is_waiting = false;
   TimePoint wait_end_time;       ///< The last time at which the operation has waited.
-  uint64_t sequence_number = 0;  ///< Of the newest record of the manifest's name.
+  uint64_t sequence_number = 0;  ///< Of the newest record of the manifest's name, or of the withdrawn one.
 };
 
 }  // namespace rankcast

@@ -174,9 +174,12 @@ bool Resolver::is_waiting() const {
 
 Resolution Resolver::get_resolution() const {
   const RecordPointer channel_record = records_.find_channel_record();
+  const std::optional<ContentReference> withdrawn =
+      newest_manifest_ ? std::nullopt : find_withdrawn_reference();
+  uint64_t sequence_number = withdrawn ? records_.get_records(withdrawn->name).get_sequence_number() : 0;
+  if (newest_manifest_) sequence_number = records_.get_records(newest_manifest_->name).get_sequence_number();
   return {newest_manifest_, channel_record ? channel_record->sequence_number : 0, is_waiting(),
-          wait_end_time_,
-          newest_manifest_ ? records_.get_records(newest_manifest_->name).get_sequence_number() : 0};
+          wait_end_time_, sequence_number};
 }
 
 std::optional<ContentReference> Resolver::find_withdrawn_reference() const {

@@ -125,24 +125,18 @@ Result<> DirectoryCommit::check_kept_files() {
   PathInspector inspector(*file_system_, plan_->root);
   const auto marker = inspector.get_status(kUpdateMarkerName);
   RANKCAST_RETURN_IF_ERROR(marker);
-  PathList new_links;
   size_t kept_count = 0;
   size_t missing_count = 0;
   for (const TreeEntry& entry : index_->files.get_entries()) {
     if (plan_->entries[index_->files.get_entry_index(entry)].action != EntryAction::kKeep) continue;
     const auto status = inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
-    if (entry.type == EntryType::kDirectory) {
-      if (*status && (*status)->is_symbolic_link) new_links.insert(entry.get_path());
-      continue;
-    }
-    ++kept_count;
-    if (*status) continue;
-    ++missing_count;
-    for (std::string_view path = entry.directory; !path.empty(); path = get_parent_path(path)) {
-      if (new_links.contains(path))
-        return make_mixed_versions_error(state_->get_output_path(),
-                                         fmt::format("{} has since become a link", path));
+    if (entry.type != EntryType::kDirectory) {
+      ++kept_count;
+      if (!*status) ++missing_count;
+    } else if (*status && (*status)->is_symbolic_link) {
+      return make_mixed_versions_error(state_->get_output_path(),
+                                       fmt::format("{} has since become a link", entry.get_path()));
     }
   }
   // The other phases start or end without the marker, and one missing file does not show a removed output.

@@ -49,7 +49,7 @@ class DirectoryCommit {
 
   Result<> check_attached_volumes();
 
-  /// Fails with ErrorCode::kConflict if the user has taken the unchanged files out of the recovery's reach.
+  /// Fails with ErrorCode::kConflict if the user has moved a directory behind a link, or emptied the output.
   Result<> check_kept_files();
   [[nodiscard]] std::vector<size_t> list_unsynced_entries() const;
   Result<> sync_entries(std::span<const size_t> indexes, Verification verification);

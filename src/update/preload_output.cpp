@@ -4,7 +4,7 @@
 #include "content/name_record.hpp"
 #include "update/download_planner.hpp"
 #include "update/preload_reader.hpp"
-#include "update/state_directory.hpp"
+#include "update/staged_source.hpp"
 #include "update/version_names.hpp"
 
 namespace rankcast {
@@ -57,7 +57,7 @@ class PreloadOutput final : public FileOutput {
 
   void commit_content(TimePoint /*now*/) override {
     tasks_.run_task(
-        DiskQueue::kScanAndCommit, [this] { return store_->sync_files(); },
+        DiskQueue::kScanAndCommit, [this] { return store_->sync_files().map([this] { release_files(); }); },
         [this](TimePoint now) { listener_->handle_output_result(now, {}); });
   }
 
@@ -80,6 +80,7 @@ class PreloadOutput final : public FileOutput {
   void remove_unused_staging() override {
     if (previous_preload_ && previous_preload_->version != store_->get_version())
       std::ignore = store_->restore_version(*previous_preload_);
+    release_files();
     if (lock_) std::exchange(lock_, nullptr)->remove_files();
   }
 
@@ -87,6 +88,12 @@ class PreloadOutput final : public FileOutput {
   void handle_task_result(TimePoint now, const Result<>& result) {
     is_reading_ = result.has_value();
     result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
+  }
+
+  /// During the wait for the release, an installation can need their space.
+  void release_files() {
+    store_->close_files();
+    if (files_lock_) std::exchange(files_lock_, nullptr)->remove_files();
   }
 
   void start_sync() {
@@ -108,9 +115,18 @@ class PreloadOutput final : public FileOutput {
       lock_ = std::move(*lock);
       store_->set_directory(StateDirectory::get_preload_directory(*file_system_, output_path_));
     }
+    if (!files_lock_) {
+      auto lock =
+          file_system_->create_directories(StateDirectory::get_preload_directory(*file_system_, output_path_))
+              .and_then([this] { return StateDirectory::lock_preload_files(*file_system_, output_path_); });
+      RANKCAST_RETURN_IF_ERROR(lock);
+      files_lock_ = std::move(*lock);
+    }
     store_->open_existing_contents();
     const PreloadSource source = store_->get_source();
     const ContentReference& stored = source.version;
+    RANKCAST_RETURN_IF_ERROR(
+        check_record_order(get_reference(*pack_.content), sequence_number_, stored, source.sequence_number));
     const std::string& name = pack_.content->name;
     // Under embargo, only the names are known. An earlier release has not stored the channel.
     const std::string& stored_channel = source.requested_name;
@@ -264,6 +280,7 @@ class PreloadOutput final : public FileOutput {
   std::string requested_name_;
   std::shared_ptr<PreloadStore> store_;
   std::shared_ptr<StateLock> lock_;
+  std::shared_ptr<StateLock> files_lock_;
   std::optional<PreloadSource> other_product_;
   /// What begin_version() replaces, while its contents are complete. A failure restores it.
   std::optional<PreloadSource> previous_preload_;

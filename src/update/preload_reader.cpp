@@ -8,7 +8,7 @@
 #include "client/disk_tasks.hpp"
 #include "content/layout.hpp"
 #include "content/name_record.hpp"
-#include "update/state_directory.hpp"
+#include "update/staged_source.hpp"
 
 namespace rankcast {
 namespace {
@@ -38,6 +38,10 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     // Another command can have changed the preload while this fetch has waited. A preload opens it under its
     // lock.
     if (role_ != PreloadRole::kPreload) reopen_store();
+    if (Result<> result = check_staged_record(); !result) {
+      listener.handle_output_result(now, std::move(result));
+      return;
+    }
     output_->begin_content(now, manifest_, *this);
   }
 
@@ -79,19 +83,33 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     bool is_optional = false;
   };
 
+  /// The first record can be an outdated one, and an installation would drop the staged build of its name.
+  [[nodiscard]] Result<> check_staged_record() const {
+    const auto staged =
+        role_ == PreloadRole::kInstall ? read_staged_version(*file_system_, output_path_) : std::nullopt;
+    return staged ? check_record_order(get_reference(*manifest_), get_sequence_number(), *staged,
+                                       read_staged_sequence_number(*file_system_, output_path_))
+                  : Result<>();
+  }
+
   /// The state directory moves if a disk is mounted at the output.
   void reopen_store() {
     store_->set_directory(StateDirectory::get_preload_directory(*file_system_, output_path_));
     store_->open_existing_contents();
   }
 
-  /// Returns false while a preload runs, or if `should_remove` does under the lock.
+  /// Returns false while a preload downloads, or if `should_remove` does under the lock.
   bool remove_store(const std::function<bool()>& should_remove) {
-    const auto lock = StateDirectory::lock_existing_preload(*file_system_, output_path_);
+    const auto lock = StateDirectory::lock_preload_files(*file_system_, output_path_);
     if (!lock) return false;
     const bool is_removed = should_remove();
     if (is_removed) store_->remove_files();
-    if (*lock) (*lock)->remove_files();
+    if (!*lock) return is_removed;
+    (*lock)->remove_files();
+    // On FUSE and NFS, the open file of the lock has kept the directory of the preload.
+    if (is_removed)
+      std::ignore =
+          file_system_->remove_empty_directory(StateDirectory::find_path(*file_system_, output_path_));
     return is_removed;
   }
 

@@ -11,7 +11,7 @@ enum class PreloadRole : uint8_t { kInstall, kPreload, kEstimate };
 
 /// The result removes the files of `store` if their version turns out to be withdrawn, or once it has
 /// installed that version or a successor from them. An estimate removes nothing, and the files of a
-/// running preload stay. It opens `store`.
+/// downloading preload stay. It opens `store`.
 std::unique_ptr<FileOutput> add_preload_reader(std::unique_ptr<FileOutput> output,
                                                std::shared_ptr<PreloadStore> store, PreloadRole role,
                                                Executor& executor, FileSystem& file_system,

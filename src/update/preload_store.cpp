@@ -255,6 +255,11 @@ Result<> PreloadStore::sync_files() const {
   return file_system_->sync_paths(paths.size(), [&](size_t index) { return paths[index]; });
 }
 
+void PreloadStore::close_files() {
+  const std::scoped_lock lock(mutex_);
+  files_.clear();
+}
+
 void PreloadStore::remove_files() {
   const std::scoped_lock lock(mutex_);
   files_.clear();

@@ -82,6 +82,9 @@ class PreloadStore {
   Result<> save_generation(const GenerationKey& key, ByteSpan bytes);
   [[nodiscard]] Result<> sync_files() const;
 
+  /// Lets another process free their space.
+  void close_files();
+
   /// Also removes the directory and its parent, if they are then empty.
   void remove_files();
 

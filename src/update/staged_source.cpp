@@ -119,6 +119,15 @@ uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesys
   return sequence_number;
 }
 
+Result<> check_record_order(const ContentReference& version, uint64_t sequence_number,
+                            const ContentReference& known, uint64_t known_number) {
+  if (version.name != known.name || version == known || sequence_number >= known_number) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the server has record {} of {}, but record {} is staged or preloaded; use a current "
+                    "router, or `rankcast discard`",
+                    sequence_number, version.name, known_number);
+}
+
 std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
                                                           const std::filesystem::path& state_path) {
   const std::vector<std::string> fields = read_source_fields(file_system, state_path);

@@ -36,6 +36,11 @@ std::optional<ContentReference> read_staged_version(FileSystem& file_system,
 /// Returns 0 if no version is staged, or if an earlier release has staged it.
 uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path);
 
+/// Fails with ErrorCode::kUnavailable if `known`, which the output has stored at `known_number`, is a later
+/// publication of the name of `version`. That record is then an outdated router's.
+Result<> check_record_order(const ContentReference& version, uint64_t sequence_number,
+                            const ContentReference& known, uint64_t known_number);
+
 /// Returns the path of the empty file that marks the current source as withdrawn, if there is a source. A
 /// command that lacks the lock can create it.
 std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,

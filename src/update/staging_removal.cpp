@@ -109,7 +109,7 @@ Result<> write_with_preload_space(FileSystem& file_system, const std::filesystem
   Result<> result = write_file();
   const auto lacks_space = [&] { return !result && result.error().file_cause == FileErrorCause::kNoSpace; };
   if (!lacks_space()) return result;
-  const auto lock = StateDirectory::lock_existing_preload(file_system, output_path);
+  const auto lock = StateDirectory::lock_preload_files(file_system, output_path);
   if (!lock) return result;
   PreloadStore store(file_system, StateDirectory::get_preload_directory(file_system, output_path));
   for (int count = 0; count < kMaxStepCount && lacks_space() && store.shrink_largest_file(kStepBytes);

@@ -19,6 +19,17 @@ Result<> create_state_directory(FileSystem& file_system, const std::filesystem::
   return {};
 }
 
+Result<std::shared_ptr<StateLock>> acquire_preload_lock(FileSystem& file_system,
+                                                        const std::filesystem::path& output_path,
+                                                        const std::filesystem::path& lock_path) {
+  if (!file_system.get_link_status(StateDirectory::get_preload_directory(file_system, output_path))
+           .value_or(std::nullopt))
+    return nullptr;
+  auto lock = StateLock::acquire(file_system, lock_path, output_path);
+  if (!lock && lock.error().file_cause == FileErrorCause::kNoSpace) return nullptr;
+  return lock;
+}
+
 bool has_directory(FileSystem& file_system, const std::filesystem::path& path) {
   return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus()).is_directory;
 }
@@ -84,13 +95,16 @@ Result<std::shared_ptr<StateLock>> StateDirectory::lock_preload(FileSystem& file
   return StateLock::acquire(file_system, path / kPreloadLockName, output_path);
 }
 
+Result<std::shared_ptr<StateLock>> StateDirectory::lock_preload_files(
+    FileSystem& file_system, const std::filesystem::path& output_path) {
+  return acquire_preload_lock(file_system, output_path,
+                              get_preload_directory(file_system, output_path) / kLockName);
+}
+
 Result<std::shared_ptr<StateLock>> StateDirectory::lock_existing_preload(
     FileSystem& file_system, const std::filesystem::path& output_path) {
-  if (!file_system.get_link_status(get_preload_directory(file_system, output_path)).value_or(std::nullopt))
-    return nullptr;
-  auto lock = lock_preload(file_system, output_path);
-  if (!lock && lock.error().file_cause == FileErrorCause::kNoSpace) return nullptr;
-  return lock;
+  return acquire_preload_lock(file_system, output_path,
+                              find_path(file_system, output_path) / kPreloadLockName);
 }
 
 std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,

@@ -39,8 +39,13 @@ class StateDirectory {
   static Result<std::shared_ptr<StateLock>> lock_preload(FileSystem& file_system,
                                                          const std::filesystem::path& output_path);
 
-  /// Like lock_preload(), for the removal of a preload. Returns nullptr if the output has none, or if the
-  /// disk is too full for the file of the lock.
+  /// Takes the lock for changing the files of the preload. Unlike that of lock_preload(), a preload releases
+  /// it while it waits for the release. Like the next function, it returns nullptr if the output has no
+  /// preload, or if the disk is too full for the file of the lock.
+  static Result<std::shared_ptr<StateLock>> lock_preload_files(FileSystem& file_system,
+                                                               const std::filesystem::path& output_path);
+
+  /// Like lock_preload(), for `discard`.
   static Result<std::shared_ptr<StateLock>> lock_existing_preload(FileSystem& file_system,
                                                                   const std::filesystem::path& output_path);
 
