@@ -240,7 +240,10 @@ class RoutingAgent::Implementation final : public FaceListener {
   TimePoint poll(TimePoint now) {
     if (trust_.detect_identity_change()) schedule_poll();
     if (now < deadline_) return deadline_;
-    if (!std::exchange(has_started_, true)) directory_.start_discovery(now);
+    if (discovery_end_time_ == kNoDeadline) {
+      discovery_end_time_ = now + kOriginDiscoveryTime;
+      directory_.start_discovery(now);
+    }
     if (now >= neighbor_deadline_) {
       neighbor_deadline_ = neighbors_.update_states(now);
       routes_.invalidate_routes();
@@ -255,7 +258,9 @@ class RoutingAgent::Implementation final : public FaceListener {
                           queries_.poll(now)});
     if (faces_->get_options().role == Role::kRouter)
       deadline_ = std::min(deadline_, record_exchange_.poll(now));
-    if (catalog_.has_unlogged_names() && is_catalog_current()) catalog_.remove_unlogged_names();
+    if (catalog_.has_unlogged_names() && is_catalog_current() &&
+        rankcast::has_loaded_read_quorum(catalog_, routes_))
+      catalog_.remove_unlogged_names();
     query_restore_epoch(now);
     send_to_origins(catalog_.take_dropped_records());
 
@@ -341,7 +346,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   std::vector<RecordPointer> received_records_;
   std::vector<NodeId> checked_origin_ids_;  ///< The reachable origins at the last send_orphaned_records().
   std::vector<NodeId> queried_origin_ids_;  ///< The same for query_restore_epoch().
-  bool has_started_ = false;
+  TimePoint discovery_end_time_ = kNoDeadline;        ///< Set by the first poll().
   std::pair<uint64_t, bool> reported_catalog_state_;  ///< The revision, and whether a log is loading.
   TimePoint deadline_ = TimePoint::min();
   TimePoint neighbor_deadline_ = kNoDeadline;
@@ -388,7 +393,9 @@ std::shared_ptr<const Manifest> RoutingAgent::find_manifest(const ContentId& con
 bool RoutingAgent::is_catalog_synchronized() const { return implementation_->is_catalog_current(); }
 
 bool RoutingAgent::has_exhausted_record_sources(TimePoint now) const {
-  return implementation_->record_exchange_.is_exhausted(now);
+  const Implementation& agent = *implementation_;
+  return agent.record_exchange_.is_exhausted(now) ||
+         (now >= agent.discovery_end_time_ && agent.is_catalog_current() && !has_loaded_read_quorum());
 }
 
 void RoutingAgent::add_stored_records(std::span<const NameRecord> records) {

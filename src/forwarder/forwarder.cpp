@@ -31,7 +31,8 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
 TimePoint Forwarder::poll(TimePoint now) {
   if (!std::exchange(has_started_, true)) misses_.handle_routes_changed(now);
   TimePoint deadline = routing_.poll(now);
-  cancel_transfers(now, revocations_.erase_revoked_contents(now));
+  cancel_transfers(now,
+                   revocations_.erase_revoked_contents(now, !record_file_ || record_file_->is_covered()));
   if (disk_cache_ != nullptr) {
     disk_cache_->expire_reads(now);
     disk_cache_->erase_next_slot();

@@ -32,7 +32,8 @@ TimePoint RecordFile::poll(TimePoint now) {
   if (now < write_time_) return write_time_;
   write_time_ = kNoDeadline;
   if (written_revision_ != routing_->get_catalog().get_revision() &&
-      (state_ == State::kCovered || routing_->is_catalog_synchronized()))
+      (state_ == State::kCovered ||
+       (routing_->is_catalog_synchronized() && routing_->has_loaded_read_quorum())))
     start_write(now);
   return kNoDeadline;
 }
@@ -42,8 +43,9 @@ void RecordFile::start_read() {
   const auto result = std::make_shared<Result<std::vector<NameRecord>>>();
   executor_->submit_task(
       0, [this, result] { *result = read_records(*file_system_, path_); },
-      [this, result](TimePoint) {
+      [this, result](TimePoint now) {
         state_ = State::kCovered;
+        schedule_write(now);
         if (*result) {
           routing_->add_stored_records(**result);
         } else {

@@ -19,6 +19,9 @@ class RecordFile {
   /// Call it when the catalog or the routes have changed.
   void schedule_write(TimePoint now) { write_time_ = std::max(now, earliest_write_time_); }
 
+  /// Returns false if the file may have records that the catalog lacks.
+  [[nodiscard]] bool is_covered() const { return state_ == State::kCovered; }
+
   /// Call it after RoutingAgent::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 

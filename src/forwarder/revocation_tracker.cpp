@@ -10,8 +10,8 @@ constexpr Duration kMinScanInterval = 2s;
 
 }  // namespace
 
-ContentSet RevocationTracker::erase_revoked_contents(TimePoint now) {
-  if (now >= scan_time_) scan_caches(now);
+ContentSet RevocationTracker::erase_revoked_contents(TimePoint now, bool has_stored_records) {
+  if (now >= scan_time_) scan_caches(now, has_stored_records);
   if (revoked_contents_.empty()) return {};
   store_->remove_contents(revoked_contents_);
   // A name that is not loaded yet may use the content. A disk read needs a manifest, so the disk tier serves
@@ -21,8 +21,8 @@ ContentSet RevocationTracker::erase_revoked_contents(TimePoint now) {
   return std::exchange(revoked_contents_, {});
 }
 
-void RevocationTracker::scan_caches(TimePoint now) {
-  if (!routing_->is_catalog_synchronized()) {
+void RevocationTracker::scan_caches(TimePoint now, bool has_stored_records) {
+  if (!routing_->is_catalog_synchronized() || !(has_stored_records || routing_->has_loaded_read_quorum())) {
     scan_time_ = now + kMinScanInterval;
     return;
   }

@@ -18,14 +18,15 @@ class RevocationTracker {
   /// router was down. Call it when the catalog or the routes have changed.
   void schedule_scan(TimePoint now) { scan_time_ = std::max(now, earliest_scan_time_); }
 
-  /// Removes the revoked contents from both cache tiers, and returns them.
-  ContentSet erase_revoked_contents(TimePoint now);
+  /// Removes the revoked contents from both cache tiers, and returns them. Without `has_stored_records`, a
+  /// scan needs a read quorum, because fewer origins can have missed a publish.
+  ContentSet erase_revoked_contents(TimePoint now, bool has_stored_records);
   [[nodiscard]] TimePoint get_deadline() const { return scan_time_; }
 
  private:
   using PartialContents = std::map<ContentId, GenerationSet>;
 
-  void scan_caches(TimePoint now);
+  void scan_caches(TimePoint now, bool has_stored_records);
   void erase_withdrawn_generations(PartialContents partial_contents);
 
   RoutingAgent* routing_;

@@ -55,6 +55,7 @@ TEST_F(WitnessTest, ProofStaysIncompleteAfterANewMount) {
   ++mount_count;
   Witness witness = start_run();
   EXPECT_EQ(witness.find_proof("1"), WitnessProof::kRemounted);
+  EXPECT_TRUE(witness.has_later_marker(make_position(0)));
   witness.set_proof(WitnessProof::kRemounted);
   witness.write_link(make_position(1));
   EXPECT_EQ(start_run().find_proof("1"), WitnessProof::kRemounted);

@@ -18,6 +18,7 @@ from harness import (NAME, TRUST_ARGUMENTS, build_preload_environment, create_ne
 from operations import IS_CONTROL, restart_daemon, run_fetch, stop_daemon, wait_until_ready
 from origin_support import list_data_files, wait_until_current
 
+RSYNC_EXIT_VANISHED = 24
 SLOW_READ_SOURCE = r"""
 #include <dlfcn.h>
 #include <unistd.h>
@@ -37,8 +38,9 @@ router = network.start_router("edge", origins)
 wait_until_ready(*origins, router)
 require_success(network.publish_file(network.create_source(30_000_000), f"{NAME}-earlier", origins))
 for origin in origins:
-    subprocess.run(["rsync", "-a", "--exclude=/content/*", f"{origin.store}/", f"{origin.label}.backup"],
-                   check=True)
+    backup = subprocess.run(
+        ["rsync", "-a", "--exclude=/content/*", f"{origin.store}/", f"{origin.label}.backup"])
+    require_condition(backup.returncode in (0, RSYNC_EXIT_VANISHED), f"rsync exited {backup.returncode}")
 network.publish_content(500_000, origins)
 require_success(network.run_command("info", [router], [NAME, *TRUST_ARGUMENTS]))
 time.sleep(1)
