@@ -6,7 +6,7 @@ Case `restored_origin_ignores_release_from_router`, found by an independent mode
 
 **Cause.** The [first rule against lost records](second-restore-revives-lost-schedule.md) matched every successor of a name that had kept its epoch. Its cost was judged only for scheduled releases, which need a read quorum.
 
-**Fix.** The rule exempts releases, and holds only for a name that the origin has committed in this run.
+**Fix.** The rule exempts releases.
 
 **Cost.** After two restores within an hour, a lost release wins over a later postponement. Its key has been public.
 

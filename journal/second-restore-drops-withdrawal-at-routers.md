@@ -6,7 +6,9 @@ Case `second_restore_drops_withdrawal_at_routers`, found by an independent model
 
 **Cause.** The [first rule against lost records](second-restore-revives-lost-schedule.md) took a slot from the hour of the restore as proof of a later vote. The backup can have such a slot from the first restore.
 
-**Fix.** An origin ignores a record only if it has itself committed the name in this run. A router offers each record to the origins when it drops it.
+**Fix.** An origin does not apply the rule to a manifest of the backup with which it has started. A router offers each record to the origins when it drops it.
+
+**Limit.** If every origin restarts again before the router returns, those changes stay lost, like any that only the lost disks had.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ Cases `second_restore_revives_lost_schedule` and `second_restore_hides_release_a
 **Cause.** After a restore, the slot of a published name skips to the hours since 2026. That outnumbers the lost records only if fewer changes than hours lie between the two restores. No numbering
 can do better in general: both restores start from the same state, and an epoch has a bounded number of slots.
 
-**Fix.** The rounds of the origins carry the time of the last restore. An origin that has itself committed a manifest with a slot from that hour ignores a router's record from an earlier epoch than the restore,
+**Fix.** The rounds of the origins carry the time of the last restore. An origin whose manifest has a slot from that hour, and is not from the backup with which it has started, ignores a router's record from an earlier epoch than the restore,
 unless that is a release. A router that reaches all origins offers them such a record and drops it; it returns through their logs if they take it. A router that has a record which the origins lack
 asks them for their rounds at once, so that its next client is not shown the lost record.
 
@@ -20,8 +20,8 @@ asks them for their rounds at once, so that its next client is not shown the los
 | The rule of [lost-republication-overrides-release.md](lost-republication-overrides-release.md) | The lost record has the same epoch and a later slot, like an ordinary successor |
 | Ignore all records from routers for such names | An origin that is cut off would not learn a withdrawal. A tombstone from after the restore has the restore's epoch, so the chosen rule admits it |
 
-**Cost.** For a name that has kept its content across a restore and changed since, an origin that reaches no other learns no new release time or signature from a router until it restarts.
+**Cost.** For a name that has kept its content across a restore and changed since, an origin that reaches no other learns no new release time or signature from a router.
 
-**Limit.** An origin that has restarted since the later change takes the lost record, if the router returns only then. A router of `968c958` keeps the lost record until it restarts.
+**Limit.** An origin whose own store is restored once more takes the lost record, if the router returns only then. A router of `968c958` keeps the lost record until it restarts.
 
 **Tests.** The cases.

@@ -22,11 +22,14 @@ tl::unexpected<VoteResult> make_outdated_refusal(uint64_t promised_round) {
 }  // namespace
 
 void Acceptor::load_votes(const StoreRecords& loaded) {
+  const bool is_restored = membership_->get_status().state < VoterState::kIntact;
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* vote = std::get_if<Vote>(&loaded_record.record)) {
       votes_[vote->proposal.get_name()] = *vote;
       routing_->add_local_vote(*vote);
     }
+    const auto* committed = std::get_if<CommittedRecord>(&loaded_record.record);
+    if (is_restored && committed != nullptr) restored_signatures_.insert(committed->record.signature);
   }
 }
 
@@ -153,7 +156,6 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Commit
     return make_refusal(trust.error());
   if (!routing_->get_catalog().get_records(name).covers_record(request.record))
     RANKCAST_RETURN_IF_ERROR(promise_ballot(name, request.ballot));
-  if (request.record.get_manifest() != nullptr) committed_names_.insert(name);
   delegate_->store_record(std::make_shared<const NameRecord>(request.record));
   return [this, name, sequence_number = request.record.sequence_number] {
     return has_announced(name, [&](const CatalogEntry& entry) {
@@ -205,8 +207,8 @@ bool Acceptor::may_be_lost(const NameRecord& record) const {
   const bool is_release = manifest != nullptr && manifest->embargo &&
                           (!manifest->is_embargoed() || manifest->embargo->release_time == kImmediateRelease);
   const RecordPointer current = routing_->get_catalog().get_records(record.get_name()).find_current_record();
-  return current && !is_release && committed_names_.contains(record.get_name()) &&
-         may_follow_loss_of(*current, record, get_epoch(membership_->get_initial_round()));
+  return current && !is_release && !restored_signatures_.contains(current->signature) &&
+         may_follow_loss_of(*current, record, get_epoch(membership_->get_status().max_round));
 }
 
 Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {

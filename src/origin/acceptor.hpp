@@ -89,7 +89,8 @@ class Acceptor {
   std::map<std::string, Ballot> promised_ballots_;  ///< In this run. Membership covers the earlier runs.
   uint64_t evicted_round_ = 0;                      ///< The highest round of the evicted promises.
   std::map<std::string, Vote> votes_;
-  std::set<std::string> committed_names_;  ///< Those whose manifest a publisher has committed in this run.
+  std::set<Signature>
+      restored_signatures_;  ///< Of the records of the backup, if this run has started with one.
 };
 
 }  // namespace rankcast
