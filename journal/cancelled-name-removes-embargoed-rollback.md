@@ -20,6 +20,6 @@ A released name that is unpublished cannot be read, although consoles have its f
 The publish sets it if it replaces the delta of an unpublished name, and the unpublish of a released name if a name under embargo has its delta.
 
 **Cost.** A cancellation reads the index of one base. If that is a single file, it also reads the `bases` record of every version, 32 at a time, and the indexes of the siblings. The unpublish of a version that was once under embargo reads its own
-record while another one with deltas is under embargo. Release `968c958` does not relate a delta with the increased timestamp to its version. The record lacks a base that a repeated publish has added, so that delta is protected only for a public name.
+record while another one under embargo has [a shared delta](unpublish-retains-delta-of-other-file.md). Release `968c958` does not relate a delta with the increased timestamp to its version. The record lacks a base that a repeated publish has added, so that delta is protected only for a public name.
 
 **Tests.** The case, and those of `PublishLibraryTest` whose names start with `Cancelled` or `SharedRollbackDelta`.

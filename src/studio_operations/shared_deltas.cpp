@@ -60,17 +60,22 @@ bool is_derived_from_file(const Manifest& content, const Digest& file_hash) {
          content.name == get_rollback_name(target, identity, kRouteComponentPrefix);
 }
 
+/// Returns whether `target` is a base of `version`, to which no delta with its timestamp leads.
+bool lacks_delta(const VersionGraph& graph, const Manifest& version, std::span<const Waypoint> recorded_bases,
+                 const ContentReference& target) {
+  const auto is_target = [&](const Waypoint& base) { return get_reference(*base.pack.content) == target; };
+  return !graph.list_bases(version).contains(target) &&
+         (std::ranges::any_of(recorded_bases, is_target) || graph.has_dependency(version, target));
+}
+
 /// Returns those of `contents` that the published `version` needs. If its index is unreadable, that includes
 /// each delta to a base to which it has none.
 std::vector<Manifest> list_needed_contents(const PublisherContext& context, const VersionGraph& graph,
                                            const Manifest& version, std::vector<Manifest> contents) {
   const std::vector<Waypoint> bases = fetch_recorded_bases(context, graph, version);
   std::erase_if(contents, [&](const Manifest& content) {
-    const ContentReference target = *parse_alias_owner(content.name);
-    const auto is_target = [&](const Waypoint& base) { return get_reference(*base.pack.content) == target; };
     return is_data_name(content.name) &&
-           (graph.list_bases(version).contains(target) ||
-            !(std::ranges::any_of(bases, is_target) || graph.has_dependency(version, target)));
+           !lacks_delta(graph, version, bases, *parse_alias_owner(content.name));
   });
   if (std::ranges::none_of(contents, is_data_name, &Manifest::name)) return {};
   if (const std::optional<TreeSummary> summary = fetch_version_summary(context, version)) {
@@ -120,6 +125,9 @@ void retain_replaced_delta(const PublisherContext& context, const UploadOutcome&
     set_internal_timestamps(context, {upload.manifest}, timestamp);
   } else if (source == nullptr || timestamp == get_retained_timestamp(source->timestamp)) {
     set_internal_timestamps(context, {upload.manifest}, get_retained_timestamp(upload.manifest.timestamp));
+  } else if (source->timestamp != upload.manifest.timestamp ||
+             timestamp == get_shared_timestamp(source->timestamp)) {
+    set_internal_timestamps(context, {upload.manifest}, get_shared_timestamp(upload.manifest.timestamp));
   }
 }
 
@@ -132,16 +140,15 @@ void retain_released_deltas(const PublisherContext& context, const VersionGraph&
   if (!version.embargo) return;
   std::optional<std::vector<Waypoint>> bases;
   for (const Manifest& other : graph.get_versions()) {
-    if (!other.is_embargoed() || graph.list_bases(other).empty()) continue;
-    if (!bases) bases = fetch_recorded_bases(context, graph, version);
+    if (!other.is_embargoed()) continue;
     std::vector<Manifest> contents = graph.list_outgoing_contents(other);
     std::erase_if(contents, [&](const Manifest& content) {
-      const ContentReference target = *parse_alias_owner(content.name);
-      const auto is_target_file = [&](const Waypoint& base) {
-        return get_reference(*base.pack.content) == target &&
-               base.identity.hash == identify_file_version(base.identity.digest).hash;
-      };
-      return graph.list_bases(version).contains(target) || std::ranges::none_of(*bases, is_target_file);
+      return content.timestamp != get_shared_timestamp(other.timestamp);
+    });
+    if (contents.empty()) continue;
+    if (!bases) bases = fetch_recorded_bases(context, graph, version);
+    std::erase_if(contents, [&](const Manifest& content) {
+      return !lacks_delta(graph, version, *bases, *parse_alias_owner(content.name));
     });
     set_internal_timestamps(context, contents, get_retained_timestamp(other.timestamp));
   }
@@ -168,9 +175,10 @@ void remove_cancelled_deltas(const PublisherContext& context, const VersionGraph
   for (const Manifest& content : contents) {
     const bool is_retained = content.timestamp == get_retained_timestamp(version.timestamp);
     if (const auto user = users.find(content.name); user != users.end()) {
-      const uint64_t timestamp = user->second.timestamp;
-      set_internal_timestamps(context, {content},
-                              is_retained ? get_retained_timestamp(timestamp) : timestamp);
+      const bool has_offset = is_retained || content.timestamp == get_shared_timestamp(version.timestamp);
+      set_internal_timestamps(
+          context, {content},
+          user->second.timestamp + (has_offset ? content.timestamp - version.timestamp : 0));
     } else if (!is_retained) {
       unused_contents.push_back(content);
     }

@@ -8,7 +8,8 @@
 namespace rankcast {
 
 /// Follows the upload of a delta or record of a single file under embargo. If it has replaced that of a
-/// released name, it sets a timestamp with which no cancellation removes it.
+/// released name, it sets a timestamp with which no cancellation removes it. It marks that of a name under
+/// embargo as shared.
 void retain_replaced_delta(const PublisherContext& context, const UploadOutcome& upload);
 
 /// Retains the deltas that the released, and now unpublished, `version` has shared with other names. It reads

@@ -80,7 +80,7 @@ std::optional<ContentId> VersionGraph::find_bases_record_id(const Manifest& vers
 std::set<uint64_t> VersionGraph::list_delta_timestamps(const Manifest& version) const {
   const Manifest* record = find_bases_record(version);
   return {version.timestamp, get_retained_timestamp(version.timestamp),
-          record == nullptr ? version.timestamp : record->timestamp};
+          get_shared_timestamp(version.timestamp), record == nullptr ? version.timestamp : record->timestamp};
 }
 
 std::set<ContentReference> VersionGraph::list_bases(const Manifest& version) const {

@@ -11,6 +11,9 @@ namespace rankcast {
 /// its cancellation, because a released name has had the same file.
 constexpr uint64_t get_retained_timestamp(uint64_t version_timestamp) { return version_timestamp + 1; }
 
+/// The same for a delta that an earlier name under embargo has published too.
+constexpr uint64_t get_shared_timestamp(uint64_t version_timestamp) { return version_timestamp + 2; }
+
 /// The results point into the graph.
 class VersionGraph {
  public:

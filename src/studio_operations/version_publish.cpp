@@ -207,7 +207,8 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
     for (const Manifest& base : tree.unreadable_bases) {
       context.handle_warning(
           fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
-                      "bases; after that release, add those from {0} with the same command",
+                      "bases; after that release, add those from {0} with the same command. If {0} has no "
+                      "public base, consoles that install it must update by a channel",
                       base.name, options.name));
     }
     return upload_tree(tree_options, tree, directory);
