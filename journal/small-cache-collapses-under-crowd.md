@@ -39,6 +39,7 @@ On real processes, the case's slowest fetch took 21.4 s.
 ## Cost
 
 The upstream copies above, and one copy in memory per such miss. A generation whose stripes are copied is evicted sooner, so a reader that is close behind can miss it (last row).
+The copies are on the heap, beside the pool: with 64 greedy sessions and 8 MiB of cache, the peak resident set grew by 27 to 55 MiB in 6 runs, and by 28 MiB in one run before.
 A router with more memory than one generation per waiting face is unchanged. Memory still bounds the rate, at about 100 KiB per console instead of 280.
 
 ## Test
