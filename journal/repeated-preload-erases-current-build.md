@@ -10,6 +10,6 @@ Case `repeated_preload_erases_current_build`, found by an independent model test
 **Fix.** A preload fails with exit 3 at an earlier record of the preloaded name, and an installation or `--stage` at one of the staged name. Like every error of
 an output, that waits for the confirmation, so a newer record from another router restarts the fetch.
 
-**Cost.** If the name's number really decreases, as in another network with the same key, the output needs `discard`.
+**Cost.** None, after [restored-origins-block-staged-console.md](restored-origins-block-staged-console.md).
 
 **Tests.** The case.

@@ -253,6 +253,11 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
     if (phase_ == Phase::kWaiting) result_ = Result<>();
     if (result_ || previous_manifest->name == manifest_->name || !output_->stores_name()) return;
   }
+  overrides_stored_record_ = false;
+  begin_content(now);
+}
+
+void FetchJob::begin_content(TimePoint now) {
   cancel_requests();
   requested_contents_ = {manifest_->content_id};
   phase_ = Phase::kTransferring;
@@ -343,6 +348,12 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
     }
     resolver_->load_channel_records();
     if (!resolver_->is_record_confirmed()) return now;
+    // A restore of all origins lowers sequence numbers, so only they can tell that a record is not outdated.
+    if (output_error_ && output_error_->code == ErrorCode::kUnavailable &&
+        resolver_->is_confirmed_by_origins() && !std::exchange(overrides_stored_record_, true)) {
+      begin_content(now);
+      return now;
+    }
     finish_content(now);
   }
   if (result_ || phase_ == Phase::kCommitting) return deadline;

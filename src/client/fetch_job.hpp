@@ -55,6 +55,7 @@ class FetchJob final : private FetchOutputListener {
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                    GenerationIndex index) override;
   void look_up_name(const std::string& name, const RecordHandler& handler) override;
+  [[nodiscard]] bool overrides_stored_record() const override { return overrides_stored_record_; }
   [[nodiscard]] uint64_t get_sequence_number() const override {
     return resolver_->get_resolution().sequence_number;
   }
@@ -78,6 +79,7 @@ class FetchJob final : private FetchOutputListener {
 
   /// Gives up the optional requests once routers that reach the origins have only rejected them for a while.
   TimePoint check_optional_requests(TimePoint now);
+  void begin_content(TimePoint now);
   void finish_content(TimePoint now);
   void apply_back_pressure();
   TimePoint check_timeout(TimePoint now);
@@ -111,6 +113,7 @@ class FetchJob final : private FetchOutputListener {
   TimePoint last_progress_time_;
   bool was_idle_ = true;  ///< The fetch expected no Data at the previous poll.
   bool has_probed_routers_ = false;
+  bool overrides_stored_record_ = false;
   bool are_all_routers_isolated_ = false;  ///< At the last lookup.
   bool is_preloading_ = false;             ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;

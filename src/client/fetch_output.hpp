@@ -62,6 +62,10 @@ class FetchOutputListener {
   /// Returns the sequence number of the record that has supplied the current content, or 0 if it is unknown.
   [[nodiscard]] virtual uint64_t get_sequence_number() const { return 0; }
 
+  /// An output fails with ErrorCode::kUnavailable if it has stored a higher number. If the origins then
+  /// confirm the record, the content begins again, and this returns true.
+  [[nodiscard]] virtual bool overrides_stored_record() const { return false; }
+
   /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
   [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }
 

@@ -190,6 +190,7 @@ class ChangePlanner {
   }
 
   Result<> plan_obsolete_paths() {
+    const bool has_initial_removals = !plan_->removals.empty();
     if (const FileTable* installed_files = find_installed_files())
       RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(*installed_files));
     for (const ProductRecord& record : products_->merged_products)
@@ -197,7 +198,7 @@ class ChangePlanner {
     for (const ProductRecord& record : products_->other_products) {
       if (products_->own_product) RANKCAST_RETURN_IF_ERROR(add_overriding_paths(record.files));
     }
-    if (!products_->merged_products.empty() || !products_->other_products.empty()) {
+    if (has_initial_removals || !products_->merged_products.empty() || !products_->other_products.empty()) {
       std::ranges::sort(plan_->removals, {}, &Removal::path);
       plan_->removals.erase(std::ranges::unique(plan_->removals, {}, &Removal::path).begin(),
                             plan_->removals.end());

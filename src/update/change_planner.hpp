@@ -12,7 +12,8 @@ bool keeps_retired_files(const LocalTree& local, const InstalledProducts& produc
 
 /// Fills in the entries and removals of `plan`, without their locations. Marks the kept entries of `local`
 /// that must be written again. Fails if the version needs the path of a mount point, or of a directory that
-/// holds the user's files. It blocks, and changes nothing on the disk.
+/// holds the user's files. It blocks, and changes nothing on the disk. `plan` can already have removals of
+/// paths that no record lists.
 Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
                       CommitPlan& plan);
 

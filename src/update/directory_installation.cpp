@@ -55,8 +55,8 @@ class DirectoryInstallation final : public Installation {
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
-    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
     RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, products_, *index_, plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
     if (!products_.own_product && !products_.similar_product && keeps_retired_files(local, products_))
       products_.similar_product = "";
     similar_product_ = std::exchange(products_, {}).similar_product;

@@ -59,12 +59,13 @@ Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProd
         (*status)->is_directory ||
         (retired_index &&
          *content == get_listed_content(retired_files, retired_files.get_entries()[*retired_index]));
-    plan.removals.push_back({.path = path,
-                             .reason = is_obsolete ? RemovalReason::kObsolete : RemovalReason::kDisplaced,
-                             .is_foreign = true,
-                             .content = *content});
+    plan.removals.push_back(
+        {.path = path,
+         .reason = is_obsolete ? RemovalReason::kObsolete : RemovalReason::kDisplaced,
+         .is_foreign = true,
+         .content = *content,
+         .verified_times = (*status)->is_directory ? std::optional(get_file_times(**status)) : std::nullopt});
   }
-  std::ranges::sort(plan.removals, std::greater(), &Removal::path);
   return {};
 }
 

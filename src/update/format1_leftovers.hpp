@@ -8,7 +8,8 @@
 namespace rankcast {
 
 /// Adds a removal for each such path that neither `index` nor `products` list. A file is displaced unless
-/// `index` has retired its bytes. It blocks, and does nothing unless `plan` repairs such an output.
+/// `index` has retired its bytes. It precedes plan_changes(), blocks, and does nothing unless `plan` repairs
+/// such an output.
 Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProducts& products,
                                 const TreeIndex& index, CommitPlan& plan);
 

@@ -33,6 +33,7 @@ class PreloadOutput final : public FileOutput {
                               sequence_number = listener.get_sequence_number()](TimePoint /*now*/) {
       is_reading_ = true;
       sequence_number_ = sequence_number;
+      overrides_stored_record_ = listener_->overrides_stored_record();
       fetcher_.emplace(tasks_, *listener_);
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
@@ -125,8 +126,10 @@ class PreloadOutput final : public FileOutput {
     store_->open_existing_contents();
     const PreloadSource source = store_->get_source();
     const ContentReference& stored = source.version;
-    RANKCAST_RETURN_IF_ERROR(
-        check_record_order(get_reference(*pack_.content), sequence_number_, stored, source.sequence_number));
+    if (!overrides_stored_record_) {
+      RANKCAST_RETURN_IF_ERROR(check_record_order(get_reference(*pack_.content), sequence_number_, stored,
+                                                  source.sequence_number));
+    }
     const std::string& name = pack_.content->name;
     // Under embargo, only the names are known. An earlier release has not stored the channel.
     const std::string& stored_channel = source.requested_name;
@@ -285,6 +288,7 @@ class PreloadOutput final : public FileOutput {
   /// What begin_version() replaces, while its contents are complete. A failure restores it.
   std::optional<PreloadSource> previous_preload_;
   uint64_t sequence_number_ = 0;
+  bool overrides_stored_record_ = false;
   TimePoint next_sync_time_ = kNoDeadline;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;

@@ -85,8 +85,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
 
   /// The first record can be an outdated one, and an installation would drop the staged build of its name.
   [[nodiscard]] Result<> check_staged_record() const {
-    const auto staged =
-        role_ == PreloadRole::kInstall ? read_staged_version(*file_system_, output_path_) : std::nullopt;
+    if (role_ != PreloadRole::kInstall || overrides_stored_record()) return {};
+    const auto staged = read_staged_version(*file_system_, output_path_);
     return staged ? check_record_order(get_reference(*manifest_), get_sequence_number(), *staged,
                                        read_staged_sequence_number(*file_system_, output_path_))
                   : Result<>();
@@ -155,6 +155,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     listener_->look_up_name(name, handler);
   }
   [[nodiscard]] uint64_t get_sequence_number() const override { return listener_->get_sequence_number(); }
+
+  [[nodiscard]] bool overrides_stored_record() const override { return listener_->overrides_stored_record(); }
 
   [[nodiscard]] bool is_generation_local(const GenerationKey& key) const override {
     return store_->has_generation(key);
