@@ -8,15 +8,6 @@
 
 namespace rankcast {
 
-/// Keys, passwords and settings are in files of at most this size. A version has no bytes that it has removed
-/// from such a file. See journal/replaced-bytes-survive-unpublished-base.md.
-inline constexpr uint64_t kMaxSmallFileBytes = uint64_t{64} << 10;
-
-inline bool is_small_file(const TreeEntry& entry) {
-  return is_file_type(entry.type) && entry.range.size_bytes > 0 &&
-         entry.range.size_bytes <= kMaxSmallFileBytes;
-}
-
 using OutputFactory = std::function<Result<std::shared_ptr<FetchOutput>>(Executor&)>;
 
 /// Fetches the content into a new output, and blocks until the fetch has ended.

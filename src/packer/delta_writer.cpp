@@ -58,22 +58,11 @@ std::vector<ByteRange> list_unshared_ranges(const ChunkTable& chunks, const Chun
   return ranges;
 }
 
-/// Returns the ranges of `base` whose replaced bytes a delta must not reveal.
-std::vector<ByteRange> list_confidential_ranges(const DeltaVersion& base) {
-  std::vector<ByteRange> ranges;
-  for (const TreeEntry& entry : base.files->get_entries()) {
-    if (base.is_confidential ? entry.range.size_bytes > 0 : is_small_file(entry))
-      append_range(ranges, entry.range);
-  }
-  return ranges;
-}
-
 /// Ranges of a source, concatenated in memory.
 class SourceWindow {
  public:
-  SourceWindow(std::vector<ByteRange> ranges, ByteSpan bytes,
-               std::span<const ByteRange> confidential_ranges = {})
-      : ranges_(std::move(ranges)), bytes_(bytes), finder_(bytes), confidential_ranges_(confidential_ranges) {
+  SourceWindow(std::vector<ByteRange> ranges, ByteSpan bytes, bool is_confidential = false)
+      : ranges_(std::move(ranges)), bytes_(bytes), finder_(bytes), is_confidential_(is_confidential) {
     for (const ByteRange& range : ranges_) offsets_.push_back(offsets_.back() + range.size_bytes);
   }
 
@@ -100,7 +89,7 @@ class SourceWindow {
       const size_t size_bytes = std::min(target.size(), offsets_[index + 1] - offset);
       const uint64_t source_offset = ranges_[index].offset + offset - offsets_[index];
       const ByteSpan source = bytes_.subspan(offset, size_bytes);
-      if (!find_overlaps(confidential_ranges_, {source_offset, size_bytes}).empty()) {
+      if (is_confidential_) {
         add_exact_copies(encoder, source_offset, source, target.first(size_bytes));
       } else {
         encoder.add_approximate_copy(source_offset, source, target.first(size_bytes));
@@ -114,7 +103,7 @@ class SourceWindow {
   std::vector<size_t> offsets_{0};
   ByteSpan bytes_;
   MatchFinder finder_;
-  std::span<const ByteRange> confidential_ranges_;
+  bool is_confidential_;
 };
 
 Result<Bytes> read_stream_ranges(const StreamReader& read_stream, std::span<const ByteRange> ranges) {
@@ -270,7 +259,6 @@ Result<> write_delta(const DeltaVersion& target, const DeltaVersion& base, TreeI
   const Result<SimilarityIndex> similarity = SimilarityIndex::build(*read_base, dead_ranges, thread_count);
   RANKCAST_RETURN_IF_ERROR(similarity);
 
-  const std::vector<ByteRange> confidential_ranges = list_confidential_ranges(base);
   index.delta_segments.resize(index.delta_segments.size() + plans.size());
   const std::span<DeltaSegment> segments = std::span(index.delta_segments).last(plans.size());
   const auto encode_segment = [&](size_t segment_index) -> Result<Bytes> {
@@ -281,7 +269,7 @@ Result<> write_delta(const DeltaVersion& target, const DeltaVersion& base, TreeI
     const Result<Bytes> window_bytes = read_stream_ranges(*read_base, ranges);
     RANKCAST_RETURN_IF_ERROR(window_bytes);
     DeltaEncoder encoder =
-        find_smallest_encoding(plan, *new_runs, SourceWindow(ranges, *window_bytes, confidential_ranges));
+        find_smallest_encoding(plan, *new_runs, SourceWindow(ranges, *window_bytes, base.is_confidential));
     segments[segment_index].target_pieces = plan.pieces;
     assign_source_pieces(encoder.get_instructions(), *base.files, index, segments[segment_index]);
     RANKCAST_RETURN_IF_ERROR(progress.add_completed_bytes(plan.new_bytes));

@@ -21,8 +21,7 @@ struct DeltaVersion {
   /// Returns a reader of the given ranges of the stream, which are sorted and disjoint.
   std::function<Result<StreamReader>(std::span<const ByteRange>)> open_ranges;
 
-  /// A delta from this version only copies bytes that the target has too. That always holds for its small
-  /// files.
+  /// A delta from this version only copies bytes that the target has too.
   bool is_confidential = false;
 };
 

@@ -18,17 +18,12 @@ struct ChunkLocation {
 
 using ChunkLocations = std::vector<std::optional<ChunkLocation>>;
 
-/// Returns the files of `base` at whose paths `source` has no file, and the small files that it has changed.
-std::vector<const TreeEntry*> list_erased_files(const SourceTree& source, const BaseVersion& base) {
+/// Returns the files of `base` at whose paths `source` has no file.
+std::vector<const TreeEntry*> list_deleted_files(const SourceTree& source, const BaseVersion& base) {
   std::vector<const TreeEntry*> entries;
   for (const TreeEntry& entry : base.index.files.get_entries()) {
     const std::optional<size_t> index = source.files.find_entry(entry.get_path());
-    const TreeEntry* successor = index ? &source.files.get_entries()[*index] : nullptr;
-    const bool is_deleted =
-        is_file_type(entry.type) && (successor == nullptr || !is_file_type(successor->type));
-    if (is_deleted ||
-        (is_small_file(entry) && !std::ranges::equal(base.index.files.get_piece_hashes(entry),
-                                                     source.files.get_piece_hashes(*successor))))
+    if (is_file_type(entry.type) && !(index && is_file_type(source.files.get_entries()[*index].type)))
       entries.push_back(&entry);
   }
   return entries;
@@ -53,17 +48,16 @@ std::vector<bool> find_clean_frames(const BaseVersion& base, std::span<const Byt
   return is_clean;
 }
 
-/// Returns, for each frame of `base`, whether its generations can hold bytes of a result of
-/// list_erased_files(). The new version refers to none of them, so an unpublish of the earlier versions
-/// erases that file entirely. Any byte that `base` does not read can belong to an earlier revision of the
-/// file.
+/// Returns, for each frame of `base`, whether its generations can hold bytes of a file that `source` has
+/// deleted. The new version refers to none of them, so an unpublish of the earlier versions erases that file
+/// entirely. Any byte that `base` does not read can belong to an earlier revision of the file.
 std::vector<bool> find_excluded_frames(const SourceTree& source, const BaseVersion& base) {
   const std::vector<PackFrame>& frames = base.layout.frames;
   std::vector<bool> is_excluded(frames.size());
-  const std::vector<const TreeEntry*> erased_files = list_erased_files(source, base);
-  if (erased_files.empty()) return is_excluded;
+  const std::vector<const TreeEntry*> deleted_files = list_deleted_files(source, base);
+  if (deleted_files.empty()) return is_excluded;
   std::vector<ByteRange> deleted_ranges;
-  for (const TreeEntry* entry : erased_files) {
+  for (const TreeEntry* entry : deleted_files) {
     if (entry->range.size_bytes == 0) continue;
     for (const Chunk& chunk : base.chunks.find_chunks(entry->range)) {
       if (!source.chunks.find_chunk(chunk.hash)) append_range(deleted_ranges, chunk.range);
@@ -247,7 +241,6 @@ PackPlan plan_embargoed_pack(const SourceTree& source, std::span<const BaseVersi
     // The aliases must not keep a deleted file after the unpublish of the base.
     if (base.has_other_paths(source.files)) break;
     if (base.is_confidential(source.files)) continue;
-    if (!list_erased_files(source, base).empty()) break;
     if (std::optional<PackPlan> plan = reference_whole_base(source, base)) return std::move(*plan);
     break;
   }

@@ -22,24 +22,6 @@ class DisclosureTest : public TreeFixture {
     return snapshot;
   }
 
-  /// Returns the generations of the frame in which the file after "file-05" starts.
-  GenerationRange find_secret_generations(const Version& version) {
-    const PackLayout layout = fetch_base(version).layout;
-    const auto extent = std::ranges::upper_bound(layout.extents, 6 * kPackFrameBytes, {},
-                                                 [](const Extent& other) { return other.range.get_end(); });
-    return get_generation_range(layout.frames[extent->frame_index].range);
-  }
-
-  /// Returns whether `version` keeps any generation in `range` of `base`.
-  bool has_generations(const Version& version, const Version& base, GenerationRange range) {
-    const BaseVersion fetched = fetch_base(version);
-    return std::ranges::any_of(list_referenced_contents(fetched.layout, fetched.plan.referenced_ranges),
-                               [&](const Manifest& content) {
-                                 return content.content_id == base->content_id &&
-                                        !content.alias_generations->list_indexes(range).empty();
-                               });
-  }
-
   Snapshot base_snapshot;
 };
 
@@ -113,12 +95,20 @@ TEST_F(DisclosureTest, DeltaFromAnUnreleasedBaseIsIndependentOfTheBytesThatItRep
 }
 
 TEST_F(DisclosureTest, VersionReusesNoGenerationWithAnEarlierRevisionOfADeletedFile) {
-  const std::string secret = make_random_text(kMaxSmallFileBytes + 1, 200);
+  const std::string secret = make_random_text(2000, 200);
   base_snapshot["file-05.cfg"] = {EntryType::kFile, secret};
   const Version first = publish_tree(base_snapshot);
-  const GenerationRange secret_range = find_secret_generations(first);
+  const PackLayout layout = fetch_base(first).layout;
+  const auto extent = std::ranges::upper_bound(layout.extents, 6 * kPackFrameBytes, {},
+                                               [](const Extent& other) { return other.range.get_end(); });
+  const GenerationRange secret_range = get_generation_range(layout.frames[extent->frame_index].range);
   const auto has_secret = [&](const Version& version) {
-    return has_generations(version, first, secret_range);
+    const BaseVersion fetched = fetch_base(version);
+    return std::ranges::any_of(list_referenced_contents(fetched.layout, fetched.plan.referenced_ranges),
+                               [&](const Manifest& content) {
+                                 return content.content_id == first->content_id &&
+                                        !content.alias_generations->list_indexes(secret_range).empty();
+                               });
   };
   for (const std::string& revision : {secret + "edit", std::string()}) {
     Snapshot snapshot = base_snapshot;
@@ -134,38 +124,6 @@ TEST_F(DisclosureTest, VersionReusesNoGenerationWithAnEarlierRevisionOfADeletedF
     EXPECT_LT(third->size_bytes, 8 * kPackFrameBytes);
     expect_installation(third, snapshot);
   }
-}
-
-TEST_F(DisclosureTest, VersionReusesNoGenerationWithTheOldBytesOfASmallFile) {
-  Snapshot snapshot = base_snapshot;
-  snapshot["file-05.cfg"] = {EntryType::kFile, make_random_text(2000, 200)};
-  const Version base = publish_tree(snapshot);
-  const GenerationRange secret_range = find_secret_generations(base);
-  snapshot["file-05.cfg"].bytes[1000] ^= 1;
-  for (const auto& key : {std::optional<ReleaseKey>(), std::optional(make_key(1))}) {
-    const Version version = publish_tree(snapshot, {base}, key);
-    EXPECT_FALSE(has_generations(version, base, secret_range));
-    EXPECT_LT(version->size_bytes, (key ? 13 : 8) * kPackFrameBytes);
-    expect_installation(version, snapshot);
-  }
-}
-
-TEST_F(DisclosureTest, DeltaIsIndependentOfTheBytesThatItReplacesInASmallFile) {
-  const Snapshot fixed_snapshot =
-      make_directory_snapshot({{"cfg", {EntryType::kFile, make_random_text(kMaxSmallFileBytes, 200)}}});
-  const auto publish_fix = [&](const std::string& secret) {
-    Snapshot snapshot = fixed_snapshot;
-    snapshot["cfg"].bytes.replace(1000, secret.size(), secret);
-    const Version base = publish_tree(snapshot);
-    expect_installation(base, snapshot);
-    const Version version = publish_tree(fixed_snapshot, {base});
-    expect_installation(version, fixed_snapshot);
-    const ByteRange range = fetch_base(version).plan.deltas.at(0).range;
-    EXPECT_LT(range.size_bytes, 200);
-    const ByteSpan delta = ByteSpan(contents.at(version->content_id)).subspan(range.offset, range.size_bytes);
-    return Bytes(delta.begin(), delta.end());
-  };
-  EXPECT_EQ(publish_fix("\1\2\3\4"), publish_fix("\4\3\2\1"));
 }
 
 TEST(SourceChangeTest, DeltaReadsFailForAChangedChunk) {
