@@ -15,6 +15,12 @@
 namespace rankcast {
 namespace {
 
+TemporaryDirectory create_temporary_directory() try {
+  return TemporaryDirectory();
+} catch (const std::system_error& error) {
+  throw CommandError({ErrorCode::kIo, error.what()});
+}
+
 void discard_aliases(const PublisherContext& context, const ContentReference& version) {
   try {
     remove_unused_aliases(context, list_aliases(context, version));
@@ -196,7 +202,7 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
   };
   try {
     if (!needs_packing(arguments, options.source_path)) return upload_version(context, options);
-    const TemporaryDirectory directory;
+    const TemporaryDirectory directory = create_temporary_directory();
     PublisherOptions tree_options = options;
     const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
     if (tree.uninstallable_link_path) {
@@ -218,7 +224,7 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
     const bool may_lack_base =
         !arguments.base_names.empty() && (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
     if (!may_lack_base && code != ErrorCode::kConflict) throw;
-    const TemporaryDirectory directory;
+    const TemporaryDirectory directory = create_temporary_directory();
     PublisherOptions tree_options = options;
     const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
     if (!tree) throw;
@@ -244,7 +250,7 @@ PublisherOptions make_publisher_options(const PublisherContext& context, const s
 }  // namespace
 
 void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version) {
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory = create_temporary_directory();
   const PublisherOptions options = make_publisher_options(context, to_string(get_reference(version)), {});
   const PublishOutcome outcome{
       version, pack_missing_deltas(get_reference(base), directory.get_path(), context, options)};

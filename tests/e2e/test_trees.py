@@ -419,3 +419,11 @@ def test_rollback_removes_new_files_after_the_state_directory_moves_into_the_out
     network.start_fetch(first, [router], output_path=output_path).wait_for_exit()
     shutil.rmtree(output_path / ".rankcast")
     assert describe_tree(output_path) == describe_tree(first.path)
+
+
+def test_missing_temporary_directory_is_a_local_error(network, router, tmp_path, monkeypatch):
+    tree = create_tree(network, "/game/1")
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+    publish = network.start_publish(tree)
+    publish.wait_for_exit(6)
+    assert "TMPDIR" in publish.read_stderr()
