@@ -58,6 +58,15 @@ Result<> check_schedulable(const Manifest& manifest, std::optional<uint64_t> rel
                     manifest.name);
 }
 
+/// Returns whether one publication is under embargo in both sets, with different release times.
+bool is_rescheduled(const ContentReference& reference, const RecordSet& earlier, const RecordSet& later) {
+  const auto before = earlier.find_manifest(reference);
+  const auto after = later.find_manifest(reference);
+  return before && after && before->is_embargoed() && after->is_embargoed() &&
+         get_epoch(earlier.get_sequence_number()) == get_epoch(later.get_sequence_number()) &&
+         before->embargo->release_time != after->embargo->release_time;
+}
+
 }  // namespace
 
 Result<> check_no_switch(const std::string& name, const RecordSet& /*records*/,
@@ -197,7 +206,12 @@ NameRecord make_scheduled_switch(const RecordSet& records, const ContentReferenc
 
 NameChangeRequest make_release_request(const ContentReference& reference,
                                        std::optional<uint64_t> release_time, const PrivateKey& private_key) {
+  const auto first_records = std::make_shared<std::optional<RecordSet>>();
+  const auto is_overwritten = [=](const RecordSet& records) {
+    return release_time != kImmediateRelease && is_rescheduled(reference, first_records->value(), records);
+  };
   const auto choose_change = [=](const RecordSet& records) -> Result<NameChange> {
+    if (!*first_records) *first_records = records;
     Result<Manifest> manifest = find_published_manifest(reference, records);
     RANKCAST_RETURN_IF_ERROR(manifest);
     RANKCAST_RETURN_IF_ERROR(check_schedulable(*manifest, release_time));
@@ -214,7 +228,10 @@ NameChangeRequest make_release_request(const ContentReference& reference,
                       reference.name);
   };
   return {"release " + to_string(reference),
-          {.name = reference.name, .private_key = private_key, .choose_change = choose_change},
+          {.name = reference.name,
+           .private_key = private_key,
+           .choose_change = choose_change,
+           .is_overwritten = is_overwritten},
           check_result};
 }
 

@@ -289,7 +289,8 @@ void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
   Result<NameChange> change = retraction_reason_.and_then([&] { return options_.choose_change(records); });
   if (change && !has_proposed()) change = check_channels().and_then([&] { return change; });
   const bool is_outcome_hidden = may_be_superseded_ && !(change && is_in_effect(*change, records));
-  if (is_outcome_hidden && has_withdrawal_passed_ && !own_proposal_ && retraction_reason_) {
+  if (is_outcome_hidden && !own_proposal_ && retraction_reason_ &&
+      (has_withdrawal_passed_ || options_.is_overwritten(records))) {
     // If the tombstone was another publisher's, this unpublish was a repeat of it, which succeeds too.
     finish_read(now, {});
   } else if (is_outcome_hidden) {

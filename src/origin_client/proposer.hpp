@@ -41,6 +41,13 @@ struct ProposerOptions {
   /// the name. Those include every one that a majority has accepted. An error ends the operation.
   std::function<Result<>(const RecordSet&, const std::set<std::string>& channel_names)> check_channels;
 
+  /// Returns whether a change that has taken effect during the operation would have overwritten this one. The
+  /// operation then succeeds although later records hide its outcome, because both outcomes lead to
+  /// `records`.
+  std::function<bool(const RecordSet& records)> is_overwritten = [](const RecordSet& /*records*/) {
+    return false;
+  };
+
   /// Runs before the operation fails because later records hide whether the change has taken effect. No vote
   /// for the change is pending then.
   std::function<void(const RecordSet&)> handle_hidden_outcome = [](const RecordSet& /*records*/) {};
