@@ -19,6 +19,9 @@ generation and then keeps only a part. `StripeLimiter` does so while more faces 
 The second step fetches a generation again. It therefore applies only while decoders have less than a quarter of the cache, which shows that the upstream keeps up, and while the cache
 turns over less than once per 200 ms. Faster answers wait for round trips, which fewer stripes do not shorten. The limits on pinning count stripes, or they would shed the additional readers.
 
+That passed the case, whose consoles have three addresses. With two, only 11 of 60 finished, and the router rejected 29,000 Interests: one address always pinned half of the cache, and lost
+all of its answers for that. An address that is answered from stripes is now exempt from this rule, but not from the one on its rate.
+
 Simulated, one seed each. The first row is the case's load, and each other row changes it.
 
 | Load | Slowest fetch before / after, in s | Upstream copies before / after |
@@ -44,4 +47,4 @@ A router with more memory than one generation per waiting face is unchanged. Mem
 
 ## Test
 
-The case, `CrowdedCacheTest` and `OverloadTest.TruncatedAnswersEndWithANackAndStayWithinTheCache`.
+The case, `CrowdedCacheTest`, `PinLimiterTest` and `OverloadTest.TruncatedAnswersEndWithANackAndStayWithinTheCache`.

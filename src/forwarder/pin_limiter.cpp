@@ -35,12 +35,14 @@ std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<cons
   struct AddressUsage {
     size_t stripe_count = 0;
     size_t pinning_face_count = 0;
+    size_t striped_face_count = 0;
     size_t granted_count = 0;
   };
   std::map<IpAddress, AddressUsage> addresses;
   for (const FaceUsage& face : faces) {
     addresses[face.address].stripe_count += (face.answer_count * kStripeCount) - face.omitted_stripe_count;
     addresses[face.address].pinning_face_count += face.answer_count > 0 ? 1 : 0;
+    addresses[face.address].striped_face_count += face.omitted_stripe_count > 0 ? 1 : 0;
   }
 
   std::vector<ShedDecision> decisions;
@@ -50,7 +52,10 @@ std::vector<ShedDecision> PinLimiter::select_faces(TimePoint now, std::span<cons
     const size_t pinned_count = address.stripe_count / kStripeCount;
     std::optional<size_t> allowed_count =
         observe_face(now, face, shared_count == 0 ? 1 : kMaxUnconfirmedCount);
-    if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount &&
+    // Answers from single stripes return their memory to the admission queue, which is fair between
+    // addresses.
+    const bool is_striped = 2 * address.striped_face_count >= address.pinning_face_count;
+    if (face.answer_count > 0 && address.pinning_face_count >= kManyFacesCount && !is_striped &&
         pinned_count > max_address_count) {
       allowed_count = 0;
     }

@@ -29,7 +29,7 @@ class PinLimiter {
   /// Returns the faces that must release answers, and restricts their new Interests for a few seconds. The
   /// addresses of `faces` divide `shared_count` generations equally, however slowly they read them. If it is
   /// 0, sent bytes without a completed answer allow only one. No rate allows more than `max_address_count`
-  /// answers on the many faces of one address.
+  /// answers on the many faces of one address, unless most of these omit stripes.
   std::vector<ShedDecision> select_faces(TimePoint now, std::span<const FaceUsage> faces, size_t shared_count,
                                          size_t max_address_count = SIZE_MAX);
 

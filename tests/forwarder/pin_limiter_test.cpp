@@ -44,5 +44,17 @@ TEST(PinLimiterTest, RestrictsStalledFacesOfHeavyAddressOnly) {
   EXPECT_EQ(limiter.find_interest_limit(kSecondTime + 5s, FaceId{3}), std::nullopt);
 }
 
+TEST(PinLimiterTest, AddressWithHalfOfTheCacheKeepsAnswersFromStripes) {
+  const auto count_shed_faces = [](size_t omitted_stripe_count) {
+    std::vector<FaceUsage> faces;
+    for (uint64_t index = 0; index < 30; ++index)
+      faces.push_back(
+          {.face_id = FaceId{index}, .answer_count = 1, .omitted_stripe_count = omitted_stripe_count});
+    return PinLimiter().select_faces(kFirstTime, faces, 10, 10).size();
+  };
+  EXPECT_EQ(count_shed_faces(0), 30);
+  EXPECT_EQ(count_shed_faces(3), 0);
+}
+
 }  // namespace
 }  // namespace rankcast
