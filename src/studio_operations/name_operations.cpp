@@ -13,8 +13,18 @@
 namespace rankcast {
 namespace {
 
+/// The digest in the name of a rollback delta has more digits.
+constexpr size_t kMaxAliasIndexDigitCount = 6;
+
 /// A key rotation gives a release time at least this far ahead to a version that has none.
 constexpr std::chrono::days kMinKeyRotationDelay{10 * 365};
+
+/// Earlier releases have accepted a name with the form of an alias. Its manifest is not that of an alias.
+bool is_version_manifest(const Manifest& manifest) {
+  const std::string_view component = std::string_view(manifest.name).substr(manifest.name.rfind('/') + 1);
+  const bool is_index = component.size() <= kMaxAliasIndexDigitCount && is_data_name(manifest.name);
+  return !parse_alias_owner(manifest.name) || (is_index && !manifest.is_alias());
+}
 
 /// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
 /// keeps withdrawn data. The aliases of a running publish stay while published versions keep their data.
@@ -22,11 +32,10 @@ void collect_aliases(const PublisherContext& context, const std::string& unpubli
                      std::vector<Manifest> manifests) {
   std::set<ContentReference> versions;
   for (const Manifest& manifest : manifests) {
-    if (!parse_alias_owner(manifest.name)) versions.insert(get_reference(manifest));
+    if (is_version_manifest(manifest)) versions.insert(get_reference(manifest));
   }
   const auto is_in_use = [&](const Manifest& manifest) {
-    const Result<ContentReference> owner = parse_alias_owner(manifest.name);
-    return !owner || versions.contains(*owner);
+    return is_version_manifest(manifest) || versions.contains(*parse_alias_owner(manifest.name));
   };
   std::map<ContentId, GenerationSet> used_generations;
   for (const Manifest& manifest : manifests) {
