@@ -7,7 +7,8 @@ Case `expansion_deletes_base_in_copied_output`, found by a model developer readi
 **Cause.** Without a record, the retired paths of the index stand in for the installed version, as the manual promises for updates. The index does not
 name its base.
 
-**Fix.** The `bases` records name each base. The dropped files stay if a base that is not numbered like the version accounts for a third of the present bytes.
+**Fix.** The `bases` records name each base. The dropped files stay if a base that is not numbered like the version accounts for a third of the present bytes,
+or if its numbered name differs in a word.
 The first attempt, which remains, kept them only if the expansion changes no program. It is all that applies if 3e2d03f has published the expansion, or if its base was under embargo.
 See [product-identity.md](product-identity.md#the-chain-of-bases).
 

@@ -7,7 +7,7 @@ Case `expansion_deletes_extracted_expansion`, found by an independent model test
 **Cause.** An index does not say whether it has dropped a path itself or inherited it. The fix for `game_as_base_detaches_expansion_update` accepts
 both.
 
-**Fix.** `dlc/1` is no base of `dlc/2`, so its dropped paths are no evidence. The rule that counted them for each installed product is gone.
+**Fix.** `dlc/2` has inherited the dropped paths from a base of another name, so without a common program they are no evidence.
 See [product-identity.md](product-identity.md#the-chain-of-bases).
 
 **Cost.** See there.

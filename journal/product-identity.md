@@ -88,25 +88,27 @@ other purposes. The plan of a version has the hash of each base, its list of anc
 | One channel or name | `channel_numbered_like_versions_keeps_old_files` | One product |
 | One is a base of the other, and only the number differs | `first_program_detaches_version_with_base`, `rollback_from_doubled_version_keeps_files` | One product |
 | A common base that is numbered like both | `unchanged_program_detaches_branches`, `reverting_build_keeps_files_of_bad_build` | One product |
-| A base with another name, or no common one | `expansion_deletes_extracted_expansion`, `expansion_with_base_deletes_texture_pack` | `--base` is no evidence |
+| A base with another name | `expansion_deletes_extracted_expansion`, `expansion_with_base_deletes_texture_pack` | The paths that it has passed on are weak evidence |
 | A base, and a name with a suffix | `editor_with_base_deletes_game_program`, `release_candidate_outranks_its_release` | Ambiguous, so the files must agree too |
 | Nothing | `numbered_expansions_delete_each_other` | Overlapping files |
 
 A fetch now reads the hashes and stores them in its record, as one more string that 968c958 copies and that holds only for the same files. The cached index identifies
-what an earlier release has installed. The names are fetched only if neither a channel nor a direct base decides. The rule that compared the dropped paths of all installed
-products is gone, and so is "has some base". The inference from dropped paths remains only where the chain is unknown, so the number of rules has hardly fallen.
+what an earlier release has installed. The names are fetched only if neither a channel nor a direct base decides. The rule "has some base" is gone,
+but the inference from dropped paths remains, so there are more rules than before.
 
 | Rejected | Why |
 |---|---|
 | A product ID from the publisher's tool, in an empty delta segment that 968c958 ignores | It does nothing for published versions, and the same command would give another content ID after an upgrade |
-| A common base alone, whatever the files | `dlc/1` and `dlc/2` from a template `dlc/0` would delete each other, which they do not in 968c958. They need 1% of the bytes, as there |
-| A third of the bytes for that | 55 of 4,000 sequences below kept old files with plainly numbered names, and 4 do with 1% |
-| Dropping the inference from dropped paths | Not built: rollbacks from what 968c958 has installed, and skipped versions of 3e2d03f, have no other evidence |
+| A common base alone, whatever the files | `dlc/1` and `dlc/2` from a template `dlc/0` would delete each other, which they do not in 968c958. |
+| A chain as negative evidence, instead of the dropped paths | It was built, and a review found five updates that kept old files. Chains also end at republished names, betas, their length limit and earlier releases |
 
 A generator made 500 games of 4 versions, with branches and up to all archives renamed, and two expansions each. It fetched 4,000 random sequences of four names
-in memory. The sequences that kept old files fell from 92 to 4 for names such as `1.1`, from 296 to 40 for `build-8`, and from 338 to 305 for names with a suffix.
+in memory. With the first version of these rules, the sequences that kept old files fell from 92 to 4 for names such as `1.1`, from 296 to 40 for `build-8`, and from 338 to 305 for names with a suffix.
 Those that lost files fell from 24 to 20. The ones examined were expansions that change a common tool, and have a name such as `1.0-dlc1` or overwrite half of their game.
 Most paths and a changed program therefore no longer suffice between numbered names that differ in a word.
+
+A review of that version found 16 faults, nine of them regressions, although the generator had shown no new cause of a deletion: it had no templates, republished names
+or earlier releases. Eleven are fixed, mostly by restoring the earlier conditions beside the chain. The README lists the other five.
 
 **Cost.** Each fetch of a version with a base reads its plan, which shares the last generations with the footer. Each name of a base costs a lookup and a request,
 for at most 32 bases, also after a preload. The first version downloaded the plan where a stored preload of 3e2d03f lacked it, which a test forbids; it now does without. Another test showed that it fetched names which could decide nothing. No format version changes.

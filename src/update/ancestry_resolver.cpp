@@ -44,8 +44,8 @@ void AncestryResolver::resolve_ancestry(FileSystem& file_system, const std::file
   const bool has_plan = !is_plan_missing_from_preload(*remote_);
   const auto read_hashes = [=, this, &file_system] {
     request_.ancestry = ancestry_ = make_ancestry(*remote_, has_plan);
-    if ((!has_plan || !ancestry_.base_hashes.empty()) &&
-        needs_base_names(file_system, output_path, request_, remote_->get_index()))
+    // A repeated publish can add a base, which only the record then has.
+    if (needs_base_names(file_system, output_path, request_, remote_->get_index()))
       records_.emplace_back(locate_bases_record(remote_->get_pack()), 1);
     return Result<>();
   };

@@ -404,9 +404,7 @@ bool keeps_retired_files(const LocalTree& local, const InstalledProducts& produc
     return local.get_entry(*index.find_path(entry.get_path()));
   };
   const auto is_present = [&](const TreeEntry& entry) { return is_file_type(get_local_entry(entry).type); };
-  if (products.foreign_base_distance &&
-      drops_much_of_base(index, is_present, *products.foreign_base_distance))
-    return true;
+  if (products.foreign_base && drops_much_of_base(index, is_present, *products.foreign_base)) return true;
   return is_possible_expansion(index, is_present, [&](const TreeEntry& entry) {
     return is_present(entry) && !get_local_entry(entry).has_same_content;
   });

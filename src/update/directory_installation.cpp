@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "tree/preload_plan.hpp"
 #include "update/change_planner.hpp"
 #include "update/directory_commit.hpp"
 #include "update/format1_leftovers.hpp"
@@ -244,9 +245,12 @@ class DirectoryInstallation final : public Installation {
     if (!defers_commit_ || !deferred_commit_) return {};
     const auto& [plan, index] = *deferred_commit_;
     if (!plan.has_changes()) return {};
-    const ProductRecord record = make_product_record(plan.product_keys, index);
+    ProductRecord record = make_product_record(plan.product_keys, index);
+    if (!find_ancestry(record))
+      record.keys.insert(make_ancestry_key({identify_version(index).hash}, index.files));
     if ((products_.own_product && inherits_product_keys(record.keys, *products_.own_product)) ||
-        find_replaced_product({&record, 1}, {plan_.name, request_.requested_name}, *index_) ||
+        find_replaced_product({&record, 1},
+                              {plan_.name, request_.requested_name, {}, false, request_.ancestry}, *index_) ||
         has_common_base(record, plan_.name, *index_))
       return {};
     return make_error(ErrorCode::kIo,

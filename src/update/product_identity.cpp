@@ -144,6 +144,12 @@ class FileOverlap {
     return version_.is_mostly_retired() || !keeps_or_updates_programs();
   }
 
+  /// For two trees with a common base, which can also be the template of numbered expansions.
+  [[nodiscard]] bool resembles_branches(bool has_common_pattern) const {
+    return has_lineage() || has_common_majority() || (has_common_program() && has_common_fraction(3)) ||
+           (has_common_pattern && has_changed_program() && has_substantial_bytes());
+  }
+
   /// An index lists only the paths that the last few versions on its branch have dropped.
   [[nodiscard]] bool has_partial_lineage() const {
     return installed_.retired_count + version_.retired_count > 0 && has_common_majority();
@@ -245,34 +251,82 @@ bool has_numbered_name(const ProductRecord& record, const ProductRequest& reques
 
 /// How `--base` connects an installed version with the requested one.
 enum class BaseLink : uint8_t {
-  kNone,
-  kUnknown,  ///< An earlier release has published or recorded too little, or a base is unpublished.
-  kBranch,   ///< They have a common base that is numbered like the requested version.
-  kDirect,   ///< One is a direct or indirect base of the other.
+  kNone,    ///< A chain also ends at a name that was published again, and where too little is recorded.
+  kBranch,  ///< They have a common base that is numbered like the requested version.
+  kDirect,  ///< One is a direct or indirect base of the other.
 };
 
 /// For BaseLink::kBranch, `accepts_base` must hold for the name of the common base.
 BaseLink find_base_link(const ProductRecord& record, const ProductRequest& request,
                         const std::function<bool(const std::string&)>& accepts_base) {
   const std::optional<Ancestry> installed = find_ancestry(record);
-  if (!installed || !request.ancestry) return BaseLink::kUnknown;
+  if (!installed || !request.ancestry) return BaseLink::kNone;
   const Ancestry& version = *request.ancestry;
   if (version.is_direct_relative(*installed)) return BaseLink::kDirect;
   if (std::ranges::any_of(version.named_bases, [&](const NamedBase& base) {
         return installed->contains_version(base.version_hash) && accepts_base(base.name);
       }))
     return BaseLink::kBranch;
-  const auto is_named = [&](const ShortHash& hash) { return version.find_named_base(hash) != nullptr; };
-  const bool has_all_names =
-      version.find_foreign_base(request.version_name) != nullptr ||
-      (version.has_indirect_bases && std::ranges::all_of(version.base_hashes, is_named));
-  return installed->has_indirect_bases && has_all_names ? BaseLink::kNone : BaseLink::kUnknown;
+  return BaseLink::kNone;
+}
+
+/// Returns whether one of `records` has more of the paths that `record` or the version has dropped than the
+/// other of these two has. That is the game of an expansion, if the other one overwrites some of its files.
+bool has_other_base(std::span<const ProductRecord> records, const ProductRecord& record,
+                    const TreeIndex& index) {
+  const auto count_retired_paths = [&](const FileTable& files, bool is_retired_by_version) {
+    return std::ranges::count_if(files.get_entries(), [&](const TreeEntry& entry) {
+      return entry.type != EntryType::kDirectory &&
+             (is_retired_by_version ? index.retired_files.find_entry(entry.get_path()).has_value()
+                                    : record.retired_files.contains(entry.get_path()));
+    });
+  };
+  const bool is_retired_by_version = FileOverlap(record, index).is_product_mostly_retired();
+  const auto count =
+      count_retired_paths(is_retired_by_version ? record.files : index.files, is_retired_by_version);
+  // A dropped path that only `record` has cannot come from the other product.
+  const auto has_own_retired_path = [&](const ProductRecord& other) {
+    return is_retired_by_version &&
+           std::ranges::any_of(record.files.get_entries(), [&](const TreeEntry& entry) {
+             const std::optional<size_t> retired_index = index.retired_files.find_entry(entry.get_path());
+             return entry.type != EntryType::kDirectory && retired_index &&
+                    !other.files.find_entry(entry.get_path()) &&
+                    get_listed_content(record.files, entry) ==
+                        get_listed_content(index.retired_files,
+                                           index.retired_files.get_entries()[*retired_index]);
+           });
+  };
+  return std::ranges::any_of(records, [&](const ProductRecord& other) {
+    return count_retired_paths(other.files, is_retired_by_version) > count && !has_own_retired_path(other);
+  });
+}
+
+/// Returns whether the version has inherited all paths of `record` that it drops from a base of another name.
+bool inherits_dropped_paths(const ProductRecord& record, const ProductRequest& request,
+                            const TreeIndex& index) {
+  const NamedBase* base =
+      request.ancestry ? request.ancestry->find_foreign_base(request.version_name) : nullptr;
+  return base != nullptr &&
+         std::ranges::none_of(index.retired_files.get_entries(), [&](const TreeEntry& entry) {
+           return entry.retired_version_count < base->distance && record.files.find_entry(entry.get_path());
+         });
+}
+
+/// Returns whether the dropped paths can connect the two, and are not those of another product.
+bool has_own_dropped_paths(std::span<const ProductRecord> records, const ProductRecord& record,
+                           const ProductRequest& request, const TreeIndex& index) {
+  const FileOverlap overlap(record, index);
+  if (overlap.has_common_majority() || overlap.has_changed_program()) return true;
+  if (overlap.is_product_mostly_retired() && !overlap.has_common_program() &&
+      inherits_dropped_paths(record, request, index))
+    return false;
+  return !has_other_base(records, record, index);
 }
 
 /// The publisher has numbered `name` of `record` and the request as versions, and connected them with
 /// `--base`. The more the names differ, the more the files must agree.
-bool is_derived_from_name(const ProductRecord& record, const std::string& name, const ProductRequest& request,
-                          const TreeIndex& index, bool is_only_record) {
+bool is_derived_from_name(std::span<const ProductRecord> records, const ProductRecord& record,
+                          const std::string& name, const ProductRequest& request, const TreeIndex& index) {
   const std::string& version_name = request.version_name;
   const FileOverlap overlap(record, index);
   const bool has_common_pattern = have_common_pattern(version_name, name);
@@ -281,33 +335,29 @@ bool is_derived_from_name(const ProductRecord& record, const std::string& name, 
     return has_common_suffix ? differ_only_in_numbers(version_name, base_name)
                              : are_numbered_alike(version_name, base_name);
   });
-  // Numbered expansions can have one template as their base.
-  const bool has_common_data = overlap.has_lineage() || overlap.has_common_majority() ||
-                               (overlap.has_common_path() && overlap.has_substantial_bytes());
-  bool is_linked = link == BaseLink::kDirect || (link == BaseLink::kBranch && has_common_data);
   // An earlier version cannot have dropped the paths of a later one, so such files are an expansion's.
   const bool is_reversed = (!has_common_pattern || !has_confirmed_name(record, name)) &&
                            has_lower_number(name, version_name) && overlap.has_lineage() &&
                            !overlap.is_product_mostly_retired();
-  // The dropped paths stand in for an unknown link, but they can also be those of another installed product.
-  if (link == BaseLink::kUnknown && !is_reversed) {
-    is_linked = (overlap.has_lineage() &&
-                 (is_only_record || overlap.has_common_majority() || overlap.has_changed_program())) ||
-                (has_common_pattern && overlap.has_common_history(record, index.retired_files));
-  }
+  const bool is_linked =
+      link == BaseLink::kDirect ||
+      (link == BaseLink::kBranch && overlap.resembles_branches(has_common_pattern)) ||
+      (!is_reversed && ((overlap.has_lineage() && has_own_dropped_paths(records, record, request, index)) ||
+                        (has_common_pattern && overlap.has_common_history(record, index.retired_files))));
   if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());
   if (!is_linked) return false;
   const bool has_common_files = overlap.has_common_executable() || overlap.has_common_majority();
-  if (has_common_suffix) return has_common_files || overlap.has_changed_program();
-  return has_common_files && !is_reversed && overlap.keeps_or_updates_programs() &&
-         !overlap.discards_product() &&
+  const bool keeps_product =
+      has_common_files && overlap.keeps_or_updates_programs() && !overlap.discards_product();
+  if (has_common_suffix) return keeps_product || (link != BaseLink::kNone && overlap.has_common_majority());
+  return keeps_product && !is_reversed &&
          (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
 }
 
-bool is_derived_version(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index,
-                        bool is_only_record) {
+bool is_derived_version(std::span<const ProductRecord> records, const ProductRecord& record,
+                        const ProductRequest& request, const TreeIndex& index) {
   const auto is_derived = [&](const std::string& name) {
-    return is_derived_from_name(record, name, request, index, is_only_record);
+    return is_derived_from_name(records, record, name, request, index);
   };
   // The name of the base is exact, whereas an unconfirmed one can be that of a merged product.
   const std::optional<std::string> base_name = find_base_name(record, request);
@@ -411,7 +461,7 @@ bool is_direct_version(const ProductRecord& record, const ProductRequest& reques
   const std::optional<Ancestry> installed = find_ancestry(record);
   return has_exact_name && installed && request.ancestry &&
          installed->is_direct_relative(*request.ancestry) &&
-         is_derived_version(record, request, index, false);
+         is_derived_version({&record, 1}, record, request, index);
 }
 
 bool depends_on_base_names(const ProductRecord& record, const ProductRequest& request) {
@@ -485,16 +535,16 @@ bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_pres
   return has_program(index.retired_files, is_present) && !has_program(index.files, is_changed);
 }
 
-bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, size_t distance) {
+bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, const ForeignBase& base) {
   uint64_t present_bytes = 0;
   uint64_t dropped_bytes = 0;
   for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
     const TreeEntry& entry = index.get_path_entry(path_index);
     if (!is_present(entry)) continue;
     present_bytes += entry.range.size_bytes;
-    dropped_bytes += entry.retired_version_count >= distance ? entry.range.size_bytes : 0;
+    dropped_bytes += entry.retired_version_count >= base.distance ? entry.range.size_bytes : 0;
   }
-  return dropped_bytes > present_bytes / 3;
+  return dropped_bytes > (base.is_other_product ? 0 : present_bytes / 3);
 }
 
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index) {
@@ -523,7 +573,7 @@ std::optional<size_t> find_replaced_product(std::span<const ProductRecord> recor
   std::optional<size_t> best_index;
   std::tuple<bool, bool, std::pair<size_t, uint64_t>> best_rank;
   for (const ProductRecord& record : records) {
-    const bool is_derived = is_derived_version(record, request, index, records.size() == 1);
+    const bool is_derived = is_derived_version(records, record, request, index);
     if (!is_derived && !is_overwritten_product(record, request, index) &&
         !is_nested_version(record, request, index))
       continue;

@@ -84,9 +84,15 @@ using EntryPredicate = std::function<bool(const TreeEntry&)>;
 bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,
                            const EntryPredicate& is_changed);
 
-/// For the same output. Returns whether the present files that the version drops from a base at `distance` or
-/// beyond hold a third of the bytes of all its present files, listed or dropped.
-bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, size_t distance);
+/// See Ancestry::find_foreign_base().
+struct ForeignBase {
+  size_t distance = 1;
+  bool is_other_product = false;  ///< See is_named_as_other_product().
+};
+
+/// For the same output. Returns whether the version drops present files of `base`. Unless that is named as
+/// another product, they must hold a third of the bytes of all present files, listed or dropped.
+bool drops_much_of_base(const TreeIndex& index, const EntryPredicate& is_present, const ForeignBase& base);
 
 /// Returns whether one of the two has recorded most of the other's paths that it lacks as dropped.
 bool has_common_lineage(const ProductRecord& record, const TreeIndex& index);

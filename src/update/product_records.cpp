@@ -7,6 +7,7 @@
 #include "tree/preload_plan.hpp"
 #include "update/index_cache.hpp"
 #include "update/state_file.hpp"
+#include "update/version_names.hpp"
 
 namespace rankcast {
 namespace {
@@ -111,6 +112,15 @@ void add_missing_ancestries(FileSystem& file_system, const std::filesystem::path
   }
 }
 
+std::optional<ForeignBase> describe_foreign_base(const Ancestry& ancestry, const std::string& version_name) {
+  if (const NamedBase* base = ancestry.find_foreign_base(version_name))
+    return ForeignBase{base->distance, is_named_as_other_product(version_name, {&base->name, 1})};
+  // The names end at an unpublished base, whose own base can be a game.
+  if (!ancestry.named_bases.empty() && ancestry.named_bases.size() < ancestry.base_hashes.size())
+    return ForeignBase{ancestry.named_bases.back().distance + 1};
+  return std::nullopt;
+}
+
 /// Adds the keys of `record` to those of the version with `index`, which replaces it.
 void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const ProductRequest& request,
                           const TreeIndex& index) {
@@ -210,8 +220,7 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   }
   if (request.ancestry) {
     products.keys.insert(make_ancestry_key(*request.ancestry, index.files));
-    if (const NamedBase* base = request.ancestry->find_foreign_base(request.version_name))
-      products.foreign_base_distance = base->distance;
+    products.foreign_base = describe_foreign_base(*request.ancestry, request.version_name);
     if (!has_requested_record(*records, request, index))
       add_missing_ancestries(file_system, output_path, *records);
   }

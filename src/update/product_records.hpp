@@ -20,7 +20,7 @@ struct InstalledProducts {
   /// Without `own_product`: a name of another product that the version may have been meant to replace.
   std::optional<std::string> similar_product;
 
-  std::optional<size_t> foreign_base_distance;  ///< See Ancestry::find_foreign_base().
+  std::optional<ForeignBase> foreign_base;
 };
 
 /// Returns no record if `fields` are malformed.
