@@ -12,7 +12,7 @@ import struct
 
 from harness import report_result, require_condition, require_success
 from operations import read_tree
-from studio import IS_CONTROL, Studio, count_received_bytes, generate_bytes, get_name
+from studio import IS_CONTROL, Studio, generate_bytes, get_name
 
 RECORD_COUNT = 120_000
 SMALL_PATH = "version.cfg" if IS_CONTROL else "game.cfg"
@@ -27,11 +27,11 @@ def make_files(field_shift, build_number):
 
 
 def measure_update_bytes(label, files):
-    studio.publish_tree(label, files, "--base", get_name("1.0"))
+    publish = studio.publish_tree(label, files, "--base", get_name("1.0"))
     require_success(studio.fetch_name(get_name("1.0"), f"game-{label}"))
-    update = require_success(studio.fetch_name(get_name(label), f"game-{label}"))
+    require_success(studio.fetch_name(get_name(label), f"game-{label}"))
     require_condition(read_tree(f"game-{label}") == files, f"the output differs from version {label}")
-    return count_received_bytes(update)
+    return publish.result["update_bytes"]
 
 
 studio = Studio(origin_count=2)
