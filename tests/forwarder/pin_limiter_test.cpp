@@ -47,6 +47,7 @@ TEST(PinLimiterTest, RestrictsStalledFacesOfHeavyAddressOnly) {
 TEST(PinLimiterTest, AddressWithHalfOfTheCacheKeepsAnswersFromStripes) {
   const auto count_shed_faces = [](size_t omitted_stripe_count) {
     std::vector<FaceUsage> faces;
+    faces.reserve(30);
     for (uint64_t index = 0; index < 30; ++index)
       faces.push_back(
           {.face_id = FaceId{index}, .answer_count = 1, .omitted_stripe_count = omitted_stripe_count});
