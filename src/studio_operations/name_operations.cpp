@@ -255,8 +255,14 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
     sign_internal_names(context, graph.list_internal_names(*manifest));
   }
   // The check holds only for this content.
-  NameChangeOutcome outcome = run_name_change(
-      context, make_release_request(get_reference(*manifest), signed_time, context.private_key));
+  NameChangeRequest request =
+      make_release_request(get_reference(*manifest), signed_time, context.private_key);
+  // A time that has passed releases the name, which no later time overwrites.
+  request.proposer_options.is_overwritten =
+      [release_time, is_overwritten = request.proposer_options.is_overwritten](const RecordSet& records) {
+        return release_time > get_unix_timestamp() && is_overwritten(records);
+      };
+  NameChangeOutcome outcome = run_name_change(context, request);
   if (!manifest->embargo) return outcome;
   if (!signed_time) {
     context.handle_warning(

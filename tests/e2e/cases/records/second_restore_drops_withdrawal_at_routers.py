@@ -3,24 +3,27 @@ unpublish and a postponement that only it still has, although no command has cha
 
 All origins are restored, two names get a release time, and a new backup is taken. One name is then
 unpublished and the other postponed. All origins return to the new backup while the router is paused.
-Expected: the router returns both changes to the origins, so neither name is fetchable after the first release
-time. With CONTROL=1, there is only the second restore.
+Expected: the router returns both changes to the origins. With CONTROL=1, there is only the second restore.
 """
 
 import shutil
 import signal
 import time
 
-from harness import create_network, report_result, require_condition, require_success
+from harness import create_network, report_result, require_success, wait_until
 from operations import IS_CONTROL, run_studio_command, stop_daemon, wait_until_ready
-from studio import format_time
 
-RELEASE_DELAY_S = 15
-EXPECTED_EXIT_CODES = {"/game/withdrawn": 4, "/game/postponed": 5}
+NAMES = ("/game/withdrawn", "/game/postponed")
 
 
 def run_command(*arguments):
-    require_success(run_studio_command(network.binary, origins, *arguments))
+    return require_success(run_studio_command(network.binary, origins, *arguments))
+
+
+def have_changes_returned():
+    publications = run_command("embargoes").result["publications"]
+    release_times = {publication["name"]: publication.get("release_at") for publication in publications}
+    return release_times == {"/game/postponed": "2100-03-01T17:00:00Z"}
 
 
 def back_up_stores():
@@ -46,16 +49,15 @@ network = create_network()
 origins = network.start_origins(3)
 router = network.start_router("edge", origins)
 wait_until_ready(*origins, router)
-for name in EXPECTED_EXIT_CODES:
+for name in NAMES:
     run_command("publish", network.create_source(1000), name, "--embargo")
 if not IS_CONTROL:
     back_up_stores()
     restore_stores()
-release_time = time.time() + RELEASE_DELAY_S
-for name in EXPECTED_EXIT_CODES:
+for name in NAMES:
     # Two changes make the case independent of a full hour between the restores.
-    run_command("release", name, "--at", format_time(release_time + 60))
-    run_command("release", name, "--at", format_time(release_time))
+    run_command("release", name, "--at", "2099-03-02T17:00:00Z")
+    run_command("release", name, "--at", "2099-03-01T17:00:00Z")
 back_up_stores()
 run_command("unpublish", "/game/withdrawn")
 run_command("release", "/game/postponed", "--at", "2100-03-01T17:00:00Z")
@@ -64,7 +66,5 @@ wait_until_ready(router)
 router.process.send_signal(signal.SIGSTOP)
 restore_stores()
 router.process.send_signal(signal.SIGCONT)
-require_condition(time.time() < release_time - 2, "the restore has ended too close to the release time")
-time.sleep(release_time + 2 - time.time())
-exit_codes = {name: network.fetch_name(name, [router], timeout_s=3).exit_code for name in EXPECTED_EXIT_CODES}
-report_result(exit_codes == EXPECTED_EXIT_CODES, f"expected {EXPECTED_EXIT_CODES}, got {exit_codes}")
+has_changes = wait_until(have_changes_returned, 30)
+report_result(has_changes, f"the origins have the unpublish and the postponement: {has_changes}")
