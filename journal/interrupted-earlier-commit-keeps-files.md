@@ -10,6 +10,6 @@ read it.
 **Fix.** While the marker exists, the plan also removes the paths that only `installed` lists. Without a hash, a file can be the player's, so it is displaced
 unless the new version has retired its bytes.
 
-**Cost.** Links and paths outside ASCII stay, because they can be a moved directory or another spelling of a kept file.
+**Cost.** Links that lead to no file and paths outside ASCII stay, because they can be a moved directory or another spelling of a kept file.
 
 **Tests.** The case.

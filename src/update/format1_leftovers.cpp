@@ -47,7 +47,12 @@ Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProd
     if (!is_ascii || recorded_paths.contains(convert_to_lower_case(path))) continue;
     const auto status = inspector.get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || (*status)->is_symbolic_link || file_system.is_mount_point(plan.root.path / path))
+    if (!*status || file_system.is_mount_point(plan.root.path / path)) continue;
+    // Any other link can lead to a directory that the player has moved.
+    if ((*status)->is_symbolic_link && !file_system.get_status(plan.root.path / path)
+                                            .value_or(std::nullopt)
+                                            .value_or(FileStatus())
+                                            .is_regular_file)
       continue;
     const Result<EntryContent> content = read_entry_content(file_system, plan.root.path / path, **status);
     if (!content && content.error().file_cause == FileErrorCause::kTransient)
