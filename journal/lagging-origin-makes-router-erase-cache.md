@@ -11,6 +11,7 @@ names that no log has only with a read quorum.
 
 **Rejected option.** Erasing only with a read quorum would keep content that the one origin shows as withdrawn.
 
-**Cost.** Such a router erases withdrawn content up to 4 s later. It does not serve it meanwhile.
+**Cost.** Such a router erases withdrawn content up to 4 s later. It does not serve it meanwhile. If the origin has missed both the publish and the unpublish of a name, and the router
+the unpublish, the router serves that name as last known until it reaches a read quorum, as it would without any origin.
 
 **Tests.** The case.

@@ -8,6 +8,9 @@ namespace {
 /// Bounds the memory that requests for arbitrary names can occupy.
 constexpr size_t kMaxPromiseCount = 65'536;
 
+/// Each origin that catches up after a restore can raise the epoch one further beyond the clock.
+constexpr uint64_t kMaxEpochLeadSeconds = 6;
+
 tl::unexpected<VoteResult> make_refusal(const Error& error) {
   return tl::unexpected(
       VoteResult{error.code == ErrorCode::kUntrusted ? VoteOutcome::kUntrusted : VoteOutcome::kUnavailable,
@@ -21,15 +24,26 @@ tl::unexpected<VoteResult> make_outdated_refusal(uint64_t promised_round) {
 
 }  // namespace
 
-void Acceptor::load_votes(const StoreRecords& loaded) {
-  const bool is_restored = membership_->get_status().state < VoterState::kIntact;
+void Acceptor::load_votes(const StoreRecords& loaded, const RecordFiles& files) {
+  const VoterStatus status = membership_->get_status();
+  // The epoch is the time of the last restore in seconds, so the files show it after a restart too.
+  const uint64_t restore_time_s =
+      std::max(get_epoch(status.max_round), kMaxEpochLeadSeconds) - kMaxEpochLeadSeconds;
+  const auto is_restored = [&](const Record& record) {
+    return status.state < VoterState::kIntact ||
+           (restore_time_s > 0 &&
+            std::cmp_less(files.find_write_time_ns(record).value_or(INT64_MAX) / 1'000'000'000,
+                          restore_time_s));
+  };
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* vote = std::get_if<Vote>(&loaded_record.record)) {
       votes_[vote->proposal.get_name()] = *vote;
       routing_->add_local_vote(*vote);
     }
     const auto* committed = std::get_if<CommittedRecord>(&loaded_record.record);
-    if (is_restored && committed != nullptr) restored_signatures_.insert(committed->record.signature);
+    if (committed != nullptr && committed->record.get_manifest() != nullptr &&
+        is_restored(loaded_record.record))
+      restored_signatures_.insert(committed->record.signature);
   }
 }
 

@@ -37,7 +37,7 @@ class Acceptor {
         delegate_(&delegate) {}
 
   /// Call it once, after RoutingAgent::start_origin().
-  void load_votes(const StoreRecords& loaded);
+  void load_votes(const StoreRecords& loaded, const RecordFiles& files);
 
   /// Stores the pending votes of all origins, which include those that this store may have lost.
   void adopt_pending_votes();
@@ -89,8 +89,7 @@ class Acceptor {
   std::map<std::string, Ballot> promised_ballots_;  ///< In this run. Membership covers the earlier runs.
   uint64_t evicted_round_ = 0;                      ///< The highest round of the evicted promises.
   std::map<std::string, Vote> votes_;
-  std::set<Signature>
-      restored_signatures_;  ///< Of the records of the backup, if this run has started with one.
+  std::set<Signature> restored_signatures_;  ///< Of the manifests from before the last restore.
 };
 
 }  // namespace rankcast

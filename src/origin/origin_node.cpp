@@ -63,7 +63,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         server_(faces_, executor, *this, cache_) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
-    acceptor_.load_votes(records);
+    acceptor_.load_votes(records, store_.get_record_files());
     inventory_.load_records(records, std::move(content_ids));
     escrow_.remove_orphaned_keys(inventory_);
     routing_.set_peers(options_.peers);

@@ -122,6 +122,12 @@ Result<StoreRecords> RecordFiles::load_records() const {
   return loaded;
 }
 
+std::optional<int64_t> RecordFiles::find_write_time_ns(const Record& record) const {
+  const Path path = get_record_directory(store_directory_) / get_record_file_name(record);
+  const auto status = file_system_->get_status(path).value_or(std::nullopt);
+  return status ? std::optional(status->modification_time_ns) : std::nullopt;
+}
+
 Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) const {
   const Bytes bytes = encode_record(record);
   const std::string file_name = get_record_file_name(record);

@@ -2,7 +2,8 @@
 unpublish and a postponement that only it still has, although no command has changed those names since.
 
 All origins are restored, two names get a release time, and a new backup is taken. One name is then
-unpublished and the other postponed. All origins return to the new backup while the router is paused.
+unpublished and the other postponed. All origins return to the new backup and restart once more
+while the router is paused.
 Expected: the router returns both changes to the origins. With CONTROL=1, there is only the second restore.
 """
 
@@ -11,7 +12,7 @@ import signal
 import time
 
 from harness import create_network, report_result, require_success, wait_until
-from operations import IS_CONTROL, run_studio_command, stop_daemon, wait_until_ready
+from operations import IS_CONTROL, restart_daemon, run_studio_command, stop_daemon, wait_until_ready
 
 NAMES = ("/game/withdrawn", "/game/postponed")
 
@@ -61,10 +62,13 @@ for name in NAMES:
 back_up_stores()
 run_command("unpublish", "/game/withdrawn")
 run_command("release", "/game/postponed", "--at", "2100-03-01T17:00:00Z")
-time.sleep(1)
+time.sleep(7)  # A record from the last seconds before a restore counts as a later one.
 wait_until_ready(router)
 router.process.send_signal(signal.SIGSTOP)
 restore_stores()
+for origin in origins:
+    restart_daemon(origin)
+    wait_until_ready(origin)
 router.process.send_signal(signal.SIGCONT)
 has_changes = wait_until(have_changes_returned, 30)
 report_result(has_changes, f"the origins have the unpublish and the postponement: {has_changes}")
