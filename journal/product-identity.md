@@ -108,7 +108,8 @@ Those that lost files fell from 24 to 20. The ones examined were expansions that
 Most paths and a changed program therefore no longer suffice between numbered names that differ in a word.
 
 A review of that version found 16 faults, nine of them regressions, although the generator had shown no new cause of a deletion: it had no templates, republished names
-or earlier releases. Eleven are fixed, mostly by restoring the earlier conditions beside the chain. The README lists the other five.
+or earlier releases. Eleven are fixed, mostly by restoring the earlier conditions beside the chain. The README lists the other five. A second review found three
+more deletions in the wider conditions for branches and renamed programs, which now need most paths and half of the bytes, and four updates that keep old files, which stay open.
 
 **Cost.** Each fetch of a version with a base reads its plan, which shares the last generations with the footer. Each name of a base costs a lookup and a request,
 for at most 32 bases, also after a preload. The first version downloaded the plan where a stored preload of 3e2d03f lacked it, which a test forbids; it now does without. Another test showed that it fetched names which could decide nothing. No format version changes.

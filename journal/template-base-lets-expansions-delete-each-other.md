@@ -6,7 +6,7 @@ Case `template_base_lets_expansions_delete_each_other`, found by an independent 
 
 **Cause.** A common base numbered like both needed only 1% of the bytes. The belief that 968c958 deletes there too was wrong: it needs a changed or executable file.
 
-**Fix.** Branches need most paths, dropped paths or a common program.
+**Fix.** Branches need dropped paths, or most paths and half of the bytes.
 See [product-identity.md](product-identity.md#the-chain-of-bases).
 
 **Tests.** The case.

@@ -144,11 +144,8 @@ class FileOverlap {
     return version_.is_mostly_retired() || !keeps_or_updates_programs();
   }
 
-  /// For two trees with a common base, which can also be the template of numbered expansions.
-  [[nodiscard]] bool resembles_branches(bool has_common_pattern) const {
-    return has_lineage() || has_common_majority() || (has_common_program() && has_common_fraction(3)) ||
-           (has_common_pattern && has_changed_program() && has_substantial_bytes());
-  }
+  /// Expansions can share most paths, in the small files of a template or an engine.
+  [[nodiscard]] bool has_most_paths_and_bytes() const { return has_common_majority() && has_half_of_bytes(); }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.
   [[nodiscard]] bool has_partial_lineage() const {
@@ -341,7 +338,7 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
                            !overlap.is_product_mostly_retired();
   const bool is_linked =
       link == BaseLink::kDirect ||
-      (link == BaseLink::kBranch && overlap.resembles_branches(has_common_pattern)) ||
+      (link == BaseLink::kBranch && (overlap.has_lineage() || overlap.has_most_paths_and_bytes())) ||
       (!is_reversed && ((overlap.has_lineage() && has_own_dropped_paths(records, record, request, index)) ||
                         (has_common_pattern && overlap.has_common_history(record, index.retired_files))));
   if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());
@@ -349,7 +346,8 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
   const bool has_common_files = overlap.has_common_executable() || overlap.has_common_majority();
   const bool keeps_product =
       has_common_files && overlap.keeps_or_updates_programs() && !overlap.discards_product();
-  if (has_common_suffix) return keeps_product || (link != BaseLink::kNone && overlap.has_common_majority());
+  if (has_common_suffix)
+    return keeps_product || (link != BaseLink::kNone && overlap.has_most_paths_and_bytes());
   return keeps_product && !is_reversed &&
          (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
 }

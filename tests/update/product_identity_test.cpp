@@ -236,7 +236,9 @@ TEST_F(ProductIdentityTest, BranchesOfOneBaseReplaceEachOtherUnlikeItsExpansions
 // The files are the same in both cases, so only the name of the common base can decide.
 TEST_F(ProductIdentityTest, NameOfTheCommonBaseSeparatesBranchesFromExpansions) {
   const auto make_tree = [](char label) {
-    return Snapshot{{"engine.exe", make_pak(1)}, {fmt::format("{}.pak", label), make_pak(label)}};
+    return Snapshot{{"engine.exe", make_pak(1)},
+                    {"common.pak", make_pak(2)},
+                    {fmt::format("{}.pak", label), make_pak(label)}};
   };
   const Version base = publish_product("/game/1", make_tree('a'));
   const Version branch = publish_product("/game/3", make_tree('c'), {base});
