@@ -147,6 +147,12 @@ class FileOverlap {
   /// Expansions can share most paths, in the small files of a template or an engine.
   [[nodiscard]] bool has_most_paths_and_bytes() const { return has_common_majority() && has_half_of_bytes(); }
 
+  /// For two trees with a common base, which can also be the template of numbered expansions.
+  [[nodiscard]] bool resembles_branches(bool has_dotted_pattern) const {
+    return has_lineage() || has_most_paths_and_bytes() ||
+           (has_dotted_pattern && has_changed_program() && has_substantial_bytes());
+  }
+
   /// An index lists only the paths that the last few versions on its branch have dropped.
   [[nodiscard]] bool has_partial_lineage() const {
     return installed_.retired_count + version_.retired_count > 0 && has_common_majority();
@@ -338,7 +344,8 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
                            !overlap.is_product_mostly_retired();
   const bool is_linked =
       link == BaseLink::kDirect ||
-      (link == BaseLink::kBranch && (overlap.has_lineage() || overlap.has_most_paths_and_bytes())) ||
+      (link == BaseLink::kBranch &&
+       overlap.resembles_branches(has_common_pattern && has_dotted_number(name))) ||
       (!is_reversed && ((overlap.has_lineage() && has_own_dropped_paths(records, record, request, index)) ||
                         (has_common_pattern && overlap.has_common_history(record, index.retired_files))));
   if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());

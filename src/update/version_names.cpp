@@ -102,6 +102,12 @@ bool have_common_pattern(std::string_view left, std::string_view right) {
   return !left.empty() && make_name_pattern(left) == make_name_pattern(right);
 }
 
+bool has_dotted_number(std::string_view name) {
+  const std::string pattern = make_name_pattern(name);
+  const std::string_view rest = name.substr(std::ranges::mismatch(name, pattern).in1 - name.begin());
+  return rest.find('.') < rest.find('/');
+}
+
 bool are_numbered_alike(std::string_view left, std::string_view right) {
   return have_common_pattern(left, right) ||
          (!left.empty() && make_loose_name_pattern(left) == make_loose_name_pattern(right));

@@ -15,6 +15,9 @@ std::string make_name_pattern(std::string_view name);
 /// Returns whether the names differ only in their last version number.
 bool have_common_pattern(std::string_view left, std::string_view right);
 
+/// Returns whether the last version number has a period, which the number of an expansion lacks.
+bool has_dotted_number(std::string_view name);
+
 /// Also holds if the names differ only from the start of their last number on, as "build-7" and "build-8" or
 /// "2.0" and "2.0-hotfix" do.
 bool are_numbered_alike(std::string_view left, std::string_view right);
