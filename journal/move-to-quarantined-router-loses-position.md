@@ -27,4 +27,4 @@ One slice per moved request.
 
 ## Test
 
-`ConsumerTest.EachMoveToAQuarantinedFaceLeavesAReservation`.
+`ConsumerTest.EachMoveToAQuarantinedFaceLeavesAReservation`. The case `ordered_origin_answers_time_out_expedited_miss` runs the 600 timings, and is expected to fail.
