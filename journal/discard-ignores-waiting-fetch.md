@@ -1,14 +1,17 @@
-# Open: `discard` ignores a fetch that waits to update a directory
+# `discard` ignored a fetch that waited to update a directory
 
 Case `discard_ignores_waiting_fetch`, found by an independent model tester (clients, by reading).
 
-**Symptom.** `discard` exits 0 and deletes the preload, so the waiting fetch downloads the version at its release. No output is wrong.
+**Symptom.** `discard` exited 0 and deleted the preload, so the waiting fetch downloaded the version at its release. No output was wrong.
 
-**Cause.** A waiting fetch of a directory holds no lock, so that a preload, a hotfix and `commit` can run beside it.
+**Cause.** A waiting fetch of a directory held no lock, so that a preload, a hotfix and `commit` can run beside it.
 
-**Fix.** Open. A sentence in the manual that allowed this was removed again, because it weakened a promise. Untried: a shared lock during the wait
-that only `discard` tests. The `FileSystem` interface has only exclusive locks.
+**Fix.** It takes the first free one of 8 locks that only `discard` tests. That has the effect of a shared lock, which the `FileSystem` interface lacks, and reuses the files of killed
+fetches. A fetch that gets none still runs.
 
-**Cost.** None.
+**Rejected.** A sentence in the manual that allowed the fault weakened a promise. A file that names the process needs no open descriptor, but works neither on Windows nor between
+PID namespaces, and a copy of it would block `discard` elsewhere.
 
-**Tests.** The case, which is expected to fail.
+**Cost.** The wait keeps a file open on the volume, as that of a preload or of a single file does, so the volume cannot be unmounted meanwhile. A ninth waiting fetch has no lock.
+
+**Tests.** The case, and `ended_wait_blocks_discard`.

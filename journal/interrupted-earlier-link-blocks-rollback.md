@@ -8,6 +8,6 @@ Case `interrupted_earlier_link_blocks_rollback`, found by an independent model t
 
 **Fix.** A link to a regular file cannot be one, and is displaced like a file.
 
-**Cost.** None. A link to a directory, or a dangling one, still causes the refusal.
+**Cost.** None. A [later fix](interrupted-earlier-link-redirects-rollback.md) covers the other links.
 
 **Tests.** The case.

@@ -7,7 +7,7 @@ unchanged files of that directory.
 
 **Cause.** The log has only the links of the time of its plan, and a recovery does not check the kept entries.
 
-**Fix.** The recovery changes nothing and exits 7 if a kept directory has become a link, or if the marker and all kept files are gone. The next fetch updates the
+**Fix.** The recovery changes nothing and exits 7 if a kept directory has become a link, or if all kept files are gone. The next fetch updates the
 directory through the link, and deletes the backups that have published bytes. Following the link in the recovery was rejected: its target is usually on another
 volume, which neither the staged files nor the backups can reach by a rename.
 
@@ -16,4 +16,6 @@ volume, which neither the staged files nor the backups can reach by a rename.
 **A first fix** refused only a link with kept files behind it, and so still cut off a directory with saves and changed files. An independent model tester (review of the fixes)
 found that as `recovery_displaces_moved_directory_with_saves`.
 
-**Tests.** Both cases.
+It also required that the marker was gone, which `rm -r starfall/*` keeps.
+
+**Tests.** Both cases, and `RecoveryTest.EmptiedOutputWithItsMarkerNeedsAFetch`.

@@ -103,6 +103,8 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   fetch_options.keep_alive_time = keep_alive_time;
   fetch_options.resolve = make_resolve_options(file_system_, options);
   output_ = unwrap_result(make_output(options));
+  if (!changed_output_path_.empty() && (options.waits_for_release || options.after_channel_version > 0))
+    wait_lock_ = StateDirectory::lock_waiting_fetch(file_system_, changed_output_path_);
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
     if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, sequence_number, std::nullopt))
@@ -153,6 +155,7 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
 
 FetchSession::~FetchSession() try {
   executor_.stop_threads();
+  if (wait_lock_) wait_lock_->remove_files();
   if (output_) output_->remove_unused_staging();
   // The outcome is delivered only after the removal of a preload, which can take seconds.
   if (reports_displaced_paths_) clear_displacement_log(file_system_, changed_output_path_);

@@ -7,6 +7,7 @@
 #include "update/memory_output.hpp"
 #include "update/staged_source.hpp"
 #include "update/staging_removal.hpp"
+#include "update/state_lock.hpp"
 #include "update/verifying_output.hpp"
 
 namespace rankcast::client {
@@ -57,7 +58,8 @@ class FetchSession {
   std::optional<RemovalScope> obsolete_scope_;  ///< What the destructor removes.
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;
-  std::unique_ptr<FileOutput> output_;  ///< Null with Mode::kResolve.
+  std::unique_ptr<FileOutput> output_;    ///< Null with Mode::kResolve.
+  std::shared_ptr<StateLock> wait_lock_;  ///< See StateDirectory::lock_waiting_fetch().
   EmptyOutput empty_output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.
 };

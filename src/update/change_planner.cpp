@@ -313,6 +313,7 @@ class ChangePlanner {
       return make_refusal(removal.path, "it is a mount point, and the release replaces it");
     if (is_directory) return check_directory_obsolete(removal.path);
     if (entry.type == EntryType::kDirectory && removal.reason == RemovalReason::kDisplaced &&
+        !products_->format1_links.contains(removal.path) &&
         file_system_->get_status(plan_->root.path / removal.path)
             .value_or(std::nullopt)
             .value_or(FileStatus())

@@ -125,23 +125,31 @@ Result<> DirectoryCommit::check_kept_files() {
   PathInspector inspector(*file_system_, plan_->root);
   const auto marker = inspector.get_status(kUpdateMarkerName);
   RANKCAST_RETURN_IF_ERROR(marker);
+  const bool has_new_directories = phase_ == CommitPhase::kInstalling && !plan_->is_first_installation;
+  const auto leads_to_file = [this](const TreeEntry& entry) {
+    return file_system_->get_status(plan_->root.path / entry.get_path())
+        .value_or(std::nullopt)
+        .value_or(FileStatus())
+        .is_regular_file;
+  };
   size_t kept_count = 0;
   size_t missing_count = 0;
   for (const TreeEntry& entry : index_->files.get_entries()) {
-    if (plan_->entries[index_->files.get_entry_index(entry)].action != EntryAction::kKeep) continue;
+    const bool is_kept = plan_->entries[index_->files.get_entry_index(entry)].action == EntryAction::kKeep;
+    if (!is_kept && (entry.type != EntryType::kDirectory || !has_new_directories)) continue;
     const auto status = inspector.get_status(entry.get_path());
     RANKCAST_RETURN_IF_ERROR(status);
     if (entry.type != EntryType::kDirectory) {
       ++kept_count;
       if (!*status) ++missing_count;
-    } else if (*status && (*status)->is_symbolic_link) {
+    } else if (*status && (*status)->is_symbolic_link && (is_kept || !leads_to_file(entry))) {
       return make_mixed_versions_error(state_->get_output_path(),
                                        fmt::format("{} has since become a link", entry.get_path()));
     }
   }
   // The other phases start or end without the marker, and one missing file does not show a removed output.
-  const size_t min_count = phase_ == CommitPhase::kInstalling ? 1 : 2;
-  if (*marker || kept_count < min_count || missing_count < kept_count) return {};
+  const size_t min_count = phase_ == CommitPhase::kInstalling && !*marker ? 1 : 2;
+  if (kept_count < min_count || missing_count < kept_count) return {};
   return make_mixed_versions_error(state_->get_output_path(), "its unchanged files have been removed");
 }
 

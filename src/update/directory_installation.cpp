@@ -215,7 +215,9 @@ class DirectoryInstallation final : public Installation {
                                     .value_or(CommitPhase::kStaged);
       if (const auto commit =
               read_stored_commit(*state_, std::max(phase, CommitPhase::kRestoring)).value_or(std::nullopt)) {
-        RANKCAST_RETURN_IF_ERROR(write_mixed_product(*state_, commit->plan.product_keys));
+        RANKCAST_RETURN_IF_ERROR(
+            write_mixed_product(*state_, commit->plan.product_keys,
+                                phase == CommitPhase::kInstalling ? &commit->index : nullptr));
         remove_published_backups(*file_system_, *locations_, commit->plan);
       }
     }

@@ -7,6 +7,11 @@
 
 namespace rankcast {
 
+/// Returns the paths of the links that such a commit has created, as opposed to those of moved directories.
+/// `index` is that of the requested version. It blocks.
+Result<PathList> find_format1_links(FileSystem& file_system, const std::filesystem::path& output_path,
+                                    std::span<const ProductRecord> records, const TreeIndex& index);
+
 /// Adds a removal for each such path that neither `index` nor `products` list. A file is displaced unless
 /// `index` has retired its bytes. It precedes plan_changes(), blocks, and does nothing unless `plan` repairs
 /// such an output.

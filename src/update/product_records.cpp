@@ -5,6 +5,8 @@
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
 #include "tree/preload_plan.hpp"
+#include "update/commit_log.hpp"
+#include "update/format1_leftovers.hpp"
 #include "update/index_cache.hpp"
 #include "update/state_file.hpp"
 #include "update/version_names.hpp"
@@ -16,18 +18,39 @@ constexpr std::string_view kProductsName = "products";
 constexpr std::string_view kProductsCopyName = "products-copy";
 constexpr std::string_view kMixedProductName = "mixed-product";
 
+void add_directory_paths(PathList& paths, const FileTable& files) {
+  for (const TreeEntry& entry : files.get_entries()) {
+    if (entry.type == EntryType::kDirectory) paths.insert(entry.get_path());
+  }
+}
+
 /// Turns `record` into that of the version with `index`, except for its keys and files. A directory that a
 /// version drops stays while it has other files, so the player can move it at any later time.
 void update_retired_paths(ProductRecord& record, const TreeIndex& index) {
-  for (const TreeEntry& entry : record.files.get_entries()) {
-    if (entry.type == EntryType::kDirectory) record.retired_directories.insert(entry.get_path());
-  }
+  add_directory_paths(record.retired_directories, record.files);
   record.retired_files.clear();
   for (const TreeEntry& entry : index.retired_files.get_entries())
     (entry.type == EntryType::kDirectory ? record.retired_directories : record.retired_files)
         .insert(entry.get_path());
   std::erase_if(record.retired_directories,
                 [&](const std::string& path) { return index.files.find_entry(path).has_value(); });
+}
+
+void write_record_fields(BlockWriter& blocks, const ProductRecord& record, const FileTable& files) {
+  write_string_list(blocks, record.keys);
+  write_file_table(blocks, files);
+  write_string_list(blocks, record.retired_files);
+  write_string_list(blocks, record.retired_directories);
+}
+
+/// Returns the versions that write_mixed_product() has noted.
+Result<std::vector<ProductRecord>> read_interrupted_versions(FileSystem& file_system,
+                                                             const std::filesystem::path& state_path) {
+  return read_state_file(file_system, state_path / kMixedProductName).map([](const Bytes& fields) {
+    ByteReader reader(fields);
+    std::ignore = read_string_list<ProductKeys>(reader);
+    return parse_product_records(ByteSpan(fields).last(reader.is_valid() ? reader.get_remaining_size() : 0));
+  });
 }
 
 /// It ignores the path, of which a file system that ignores case has several spellings.
@@ -135,6 +158,19 @@ void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const 
     keys.insert({*name, make_confirmation_key(*name, index.files)});
 }
 
+/// The repair deletes the files that an interrupted update of the own product has added.
+Result<> add_interrupted_versions(FileSystem& file_system, const std::filesystem::path& output_path,
+                                  InstalledProducts& products) {
+  auto versions = read_interrupted_versions(file_system, StateDirectory::find_path(file_system, output_path));
+  RANKCAST_RETURN_IF_ERROR(versions);
+  for (ProductRecord& version : *versions) {
+    add_directory_paths(products.interrupted_directories, version.files);
+    if (products.own_product && inherits_product_keys(version.keys, *products.own_product))
+      products.merged_products.push_back(std::move(version));
+  }
+  return {};
+}
+
 /// Returns the last name, or else the last key that is no confirmation.
 std::string describe_product(const ProductKeys& keys) {
   auto key = std::ranges::find_if(keys.rbegin(), keys.rend(), is_name_key);
@@ -215,6 +251,13 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
   auto records = read_product_records(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(records);
   InstalledProducts products;
+  const bool has_marker =
+      file_system.get_link_status(output_path / kUpdateMarkerName).value_or(std::nullopt).has_value();
+  if (has_marker) {
+    auto links = find_format1_links(file_system, output_path, *records, index);
+    RANKCAST_RETURN_IF_ERROR(links);
+    products.format1_links = std::move(*links);
+  }
   for (const std::string& name : {request.version_name, request.requested_name}) {
     if (!name.empty()) products.keys.insert({name, make_confirmation_key(name, index.files)});
   }
@@ -241,6 +284,7 @@ Result<InstalledProducts> read_installed_products(FileSystem& file_system,
     products.similar_product = describe_product(similar->keys);
   }
   products.other_products = std::move(*records);
+  if (has_marker) RANKCAST_RETURN_IF_ERROR(add_interrupted_versions(file_system, output_path, products));
   return products;
 }
 
@@ -251,10 +295,11 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
   for (const ProductRecord& record : products.merged_products) records.push_back(&record);
   for (const ProductRecord& record : products.other_products) records.push_back(&record);
   PathList directories;
+  for (const std::string& path : products.interrupted_directories) {
+    if (index.files.find_entry(path)) directories.insert(path);
+  }
   for (const ProductRecord* record : records) {
-    for (const TreeEntry& entry : record->files.get_entries()) {
-      if (entry.type == EntryType::kDirectory) directories.insert(entry.get_path());
-    }
+    add_directory_paths(directories, record->files);
     for (const std::string& path : record->retired_directories) {
       if (index.files.find_entry(path)) directories.insert(path);
     }
@@ -264,7 +309,7 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
   for (const std::string& path : directories) {
     const auto status = inspector.get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || !(*status)->is_symbolic_link) continue;
+    if (!*status || !(*status)->is_symbolic_link || products.format1_links.contains(path)) continue;
     // A link that a version has listed is not the user's.
     const Result<std::string> target = file_system.read_link(output_path / path);
     RANKCAST_RETURN_IF_ERROR(target);
@@ -307,17 +352,16 @@ Result<> write_product_record(const StateDirectory& state, const std::string& ve
   own_record.keys = keys;
   std::erase_if(own_record.keys,
                 [](const std::string& key) { return !is_name_key(key) && !is_confirmation_key(key); });
+  const auto interrupted_versions = read_interrupted_versions(file_system, state.get_path());
+  RANKCAST_RETURN_IF_ERROR(interrupted_versions);
+  for (const ProductRecord& version : *interrupted_versions)
+    add_directory_paths(own_record.retired_directories, version.files);
   update_retired_paths(own_record, index);
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
-    const auto write_record = [&](const ProductRecord& record, const FileTable& files) {
-      write_string_list(blocks, record.keys);
-      write_file_table(blocks, files);
-      write_string_list(blocks, record.retired_files);
-      write_string_list(blocks, record.retired_directories);
-    };
-    write_record(own_record, index.files);  // If several records match a later version, the newest one does.
-    for (const ProductRecord& record : *records) write_record(record, record.files);
+    // If several records match a later version, the newest one does.
+    write_record_fields(blocks, own_record, index.files);
+    for (const ProductRecord& record : *records) write_record_fields(blocks, record, record.files);
     blocks.flush_block();
   };
   RANKCAST_RETURN_IF_ERROR(write_copied_state_file(file_system, state.get_path() / kProductsName,
@@ -330,11 +374,17 @@ Result<> write_product_record(const StateDirectory& state, const std::string& ve
   return {};
 }
 
-Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys) {
+Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys, const TreeIndex* index) {
+  // The interrupted commit can have been the repair of another one.
+  const auto earlier_versions = read_interrupted_versions(state.get_file_system(), state.get_path());
+  RANKCAST_RETURN_IF_ERROR(earlier_versions);
   return write_state_file(state.get_file_system(), state.get_path() / kMixedProductName,
                           [&](const BlockHandler& handle_block) {
                             BlockWriter blocks(handle_block);
                             write_string_list(blocks, keys);
+                            for (const ProductRecord& version : *earlier_versions)
+                              write_record_fields(blocks, version, version.files);
+                            if (index != nullptr) write_record_fields(blocks, {keys}, index->files);
                             blocks.flush_block();
                           });
 }
@@ -358,7 +408,8 @@ Result<> check_mixed_product(const StateDirectory& state, const InstalledProduct
 }
 
 Result<> remove_product_records(const StateDirectory& state) {
-  for (const std::string_view name : {kProductsName, kProductsCopyName, kFormat1PathListName})
+  for (const std::string_view name :
+       {kProductsName, kProductsCopyName, kMixedProductName, kFormat1PathListName})
     RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / name));
   remove_cached_indexes(state);
   return {};

@@ -21,6 +21,10 @@ struct InstalledProducts {
   std::optional<std::string> similar_product;
 
   std::optional<ForeignBase> foreign_base;
+
+  /// These two are empty unless the output has the update marker.
+  PathList format1_links;            ///< See find_format1_links().
+  PathList interrupted_directories;  ///< Those of the versions that write_mixed_product() has noted.
 };
 
 /// Returns no record if `fields` are malformed.
@@ -70,8 +74,9 @@ LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& 
 Result<> write_product_record(const StateDirectory& state, const std::string& version_name,
                               const ProductKeys& keys, const TreeIndex& index);
 
-/// Durably notes the product whose interrupted commit neither completes nor rolls back.
-Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys);
+/// Durably notes the product whose interrupted commit neither completes nor rolls back. `index` is that of
+/// its version if the output can have entries of it, and null otherwise.
+Result<> write_mixed_product(const StateDirectory& state, const ProductKeys& keys, const TreeIndex* index);
 
 /// For an output with the update marker. Fails with ErrorCode::kConflict if the noted product is one of the
 /// other `products` and `index` lacks one of its paths, because the installation would remove the marker

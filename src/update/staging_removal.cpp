@@ -80,6 +80,8 @@ void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path
 
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
                               uint64_t fetch_id, RemovalScope scope) {
+  if (scope == RemovalScope::kStagedVersionAndPreload)
+    RANKCAST_RETURN_IF_ERROR(StateDirectory::remove_wait_locks(file_system, output_path));
   const auto preload_lock = scope != RemovalScope::kStagedVersionAndPreload
                                 ? nullptr
                                 : StateDirectory::lock_existing_preload(file_system, output_path);

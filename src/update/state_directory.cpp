@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::string_view kLockName = "lock";
 constexpr std::string_view kPreloadLockName = "preload-lock";
+constexpr int kWaitLockCount = 8;
+
+std::string get_wait_lock_name(int index) { return fmt::format("wait-lock-{}", index); }
 
 /// The directory holds copies of the output's files, so other users get no more access to it.
 Result<> create_state_directory(FileSystem& file_system, const std::filesystem::path& path,
@@ -105,6 +108,38 @@ Result<std::shared_ptr<StateLock>> StateDirectory::lock_existing_preload(
     FileSystem& file_system, const std::filesystem::path& output_path) {
   return acquire_preload_lock(file_system, output_path,
                               find_path(file_system, output_path) / kPreloadLockName);
+}
+
+std::shared_ptr<StateLock> StateDirectory::lock_waiting_fetch(FileSystem& file_system,
+                                                              const std::filesystem::path& output_path) {
+  const std::filesystem::path path = find_path(file_system, output_path);
+  if ((!has_directory(file_system, output_path) && !has_directory(file_system, path)) ||
+      !create_state_directory(file_system, path, output_path))
+    return nullptr;
+  for (int index = 0; index < kWaitLockCount; ++index) {
+    if (auto lock = StateLock::acquire(file_system, path / get_wait_lock_name(index), output_path))
+      return std::move(*lock);
+  }
+  return nullptr;
+}
+
+Result<> StateDirectory::remove_wait_locks(FileSystem& file_system,
+                                           const std::filesystem::path& output_path) {
+  // The state directory moves into the output if a disk is mounted there during the wait.
+  for (const auto& directory :
+       {make_staging_path(output_path, kReservedPathPrefix), output_path / kReservedPathPrefix}) {
+    for (int index = 0; index < kWaitLockCount; ++index) {
+      const std::filesystem::path path = directory / get_wait_lock_name(index);
+      if (file_system.read_link(directory) || !file_system.get_link_status(path).value_or(std::nullopt))
+        continue;
+      const auto lock = StateLock::acquire(file_system, path, output_path);
+      // A killed fetch of another user can have left the file.
+      if (!lock && lock.error().file_cause == FileErrorCause::kAccessDenied) continue;
+      RANKCAST_RETURN_IF_ERROR(lock);
+      (*lock)->remove_files();
+    }
+  }
+  return {};
 }
 
 std::filesystem::path StateDirectory::get_preload_directory(FileSystem& file_system,

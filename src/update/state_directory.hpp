@@ -49,6 +49,14 @@ class StateDirectory {
   static Result<std::shared_ptr<StateLock>> lock_existing_preload(FileSystem& file_system,
                                                                   const std::filesystem::path& output_path);
 
+  /// Takes one of the locks of the fetches that wait to update a directory. They exclude only `discard`, so
+  /// the result is nullptr after a failure, and if the output has neither a directory nor a state directory.
+  static std::shared_ptr<StateLock> lock_waiting_fetch(FileSystem& file_system,
+                                                       const std::filesystem::path& output_path);
+
+  /// Fails if a fetch holds a lock of lock_waiting_fetch(), and otherwise removes the files of these locks.
+  static Result<> remove_wait_locks(FileSystem& file_system, const std::filesystem::path& output_path);
+
   /// The directory is OUTPUT/.rankcast if the output is a mount point, or if the process can neither create
   /// nor write OUTPUT.rankcast.
   static std::filesystem::path find_path(FileSystem& file_system, const std::filesystem::path& output_path);

@@ -107,6 +107,21 @@ TEST_F(RecoveryTest, EditAfterTheInterruptionDoesNotBlockARollback) {
   EXPECT_GT(edit_count, 0U);
 }
 
+TEST_F(RecoveryTest, EmptiedOutputWithItsMarkerNeedsAFetch) {
+  create_scenario({{"game", make_file("old")}, {"1.pak", make_file("1")}, {"2.pak", make_file("2")}},
+                  {{"game", make_file("new")}, {"1.pak", make_file("1")}, {"2.pak", make_file("2")}});
+  interrupt_each_commit_call([&] {
+    if (!has_path("/games/output/.rankcast-updating") || has_path("/games/output.rankcast/commit.committed"))
+      return;
+    for (const char* name : {"game", "1.pak", "2.pak"})
+      ASSERT_TRUE(disk.remove_file(Path(kOutputPath) / name));
+    const auto report = recover_output(file_system, kOutputPath);
+    ASSERT_FALSE(report);
+    EXPECT_EQ(report.error().code, ErrorCode::kConflict);
+    expect_installation(new_version, new_tree);
+  });
+}
+
 TEST_F(RecoveryTest, DamagedBackupIsReportedByEachRecovery) {
   create_default_scenario();
   const Path backup_path = "/games/output.rankcast/backup" / Path(get_backup_name("game"));
