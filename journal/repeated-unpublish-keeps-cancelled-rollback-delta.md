@@ -15,7 +15,6 @@ A model developer found it by reading. The case is `repeated_unpublish_keeps_can
 **Fix.** The repeat, and a publish under embargo after its deltas, remove those that match the tombstone. No other tombstone matches a version. It still outranks the version's records with the same sequence number, and still differs
 for each publication, which the derivation of release keys needs.
 
-**Cost.** One more read in a publish under embargo with a base. The format is unchanged. A repeat writes a new tombstone, which cancels a running publish, so if [it is interrupted too](interrupted-repeat-forgets-cancelled-rollback-delta.md), the delta stays until the unpublish of its base.
-It has only bytes of that base, encrypted with a key that needs the cancelled build.
+**Cost.** One more read in a publish under embargo with a base. The format is unchanged. A repeat writes a new tombstone, which cancels a running publish, so it [removes the deltas before its vote](interrupted-repeat-forgets-cancelled-rollback-delta.md).
 
 **Tests.** The case, and `PublishLibraryTest.RollbackDeltaDoesNotOutliveAVersionThatIsCancelledDuringItsUpload`.

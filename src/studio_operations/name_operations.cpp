@@ -109,6 +109,23 @@ void clean_up_or_warn(const PublisherContext& context, const ContentReference& r
                   reference.name, error.what()));
 }
 
+/// Returns whether `records` end with the tombstone of a content, which can be that of a cancelled version.
+bool may_have_cancelled_deltas(const RecordSet& records) {
+  return find_cancelled_timestamp(records) &&
+         records.find_current_record()->get_reference().content_id != kNoContentId;
+}
+
+/// Precedes the vote that replaces the tombstone in `records`, which alone identifies the deltas of a
+/// cancelled version. After a failure, clean_up_or_warn() repeats the removal and reports it.
+void try_remove_cancelled_deltas(const PublisherContext& context, const std::string& name,
+                                 const RecordSet& records) try {
+  const PublisherContext copy = context.copy_for_optional_step();
+  remove_cancelled_deltas(copy, VersionGraph(list_manifests(copy, "/")),
+                          {.name = name, .timestamp = find_cancelled_timestamp(records).value()});
+} catch (const CommandError& /*error*/) {
+  context.check_cancellation();
+}
+
 /// One origin's report of a channel can be outdated, so this asks a majority. An unfinished `channel set`
 /// counts too.
 bool does_channel_resolve_to(const PublisherContext& context, const std::string& channel_name,
@@ -162,21 +179,27 @@ bool is_under_embargo(const RecordSet& records, const ContentReference& referenc
 }
 
 /// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
-/// check. `target_records` receives the records that the vote replaces.
+/// check. It also stops if its first proposal would replace a tombstone. `target_records` receives the
+/// records that the vote replaces.
 NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentReference& reference,
                                 LiveChannelPolicy policy, RecordSet& target_records) {
   std::set<std::string> checked_names;
   std::set<std::string> unchecked_names;
+  bool is_first_choice = true;
+  std::optional<RecordSet> withdrawn_records;
   NameChangeRequest request = make_unpublish_request(reference, get_unix_timestamp(), context.private_key);
-  request.proposer_options.choose_change =
-      [&, choose_change = request.proposer_options.choose_change](const RecordSet& records) {
-        return choose_change(records).map([&](const NameChange& change) -> NameChange {
-          const auto version = records.find_manifest(reference);
-          if (!version || !is_unreleased(*version) || !std::holds_alternative<Tombstone>(change))
-            return change;
-          return make_cancellation_tombstone(reference, *version, context.private_key);
-        });
-      };
+  request.proposer_options.choose_change = [&, choose_change = request.proposer_options.choose_change](
+                                               const RecordSet& records) -> Result<NameChange> {
+    if (std::exchange(is_first_choice, false) && may_have_cancelled_deltas(records)) {
+      withdrawn_records = records;
+      return make_error(ErrorCode::kConflict, "{} may have rollback deltas", reference.name);
+    }
+    return choose_change(records).map([&](const NameChange& change) -> NameChange {
+      const auto version = records.find_manifest(reference);
+      if (!version || !is_unreleased(*version) || !std::holds_alternative<Tombstone>(change)) return change;
+      return make_cancellation_tombstone(reference, *version, context.private_key);
+    });
+  };
   request.proposer_options.check_channels = [&](const RecordSet& records,
                                                 const std::set<std::string>& channel_names) -> Result<> {
     // A release makes the channels live that were checked under embargo.
@@ -197,7 +220,11 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
     try {
       return run_name_change(context, request);
     } catch (const CommandError& error) {
-      if (error.get_code() != ErrorCode::kConflict || unchecked_names.empty()) throw;
+      if (error.get_code() != ErrorCode::kConflict || (unchecked_names.empty() && !withdrawn_records)) throw;
+    }
+    if (const std::optional<RecordSet> records = std::exchange(withdrawn_records, std::nullopt)) {
+      try_remove_cancelled_deltas(context, reference.name, *records);
+      continue;
     }
     checked_names.insert(unchecked_names.begin(), unchecked_names.end());
     check_broken_channels(context, reference, target_records, std::exchange(unchecked_names, {}), policy);
@@ -209,6 +236,23 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
 bool has_had_other_key(const PublisherContext& context, const Manifest& version) {
   return version.publisher_key != derive_public_key(context.private_key) ||
          !find_release_key(version, context.private_key);
+}
+
+/// A publish records only the bases that are public. Consoles need the others too, to recognize the files
+/// that the embargoed `version` replaces. `own_graph` has at least the names under `version`.
+void record_released_bases_or_warn(const PublisherContext& context, const VersionGraph& own_graph,
+                                   const Manifest& version) try {
+  if (own_graph.find_bases_record(version) != nullptr ||
+      std::ranges::none_of(own_graph.list_internal_names(version), &Manifest::is_alias))
+    return;
+  const PublisherContext copy = context.copy_for_optional_step();
+  const std::vector<Manifest> bases = VersionGraph(list_manifests(copy, "/")).list_released_bases(version);
+  if (!bases.empty()) record_bases(copy, version, bases);
+} catch (const CommandError& error) {
+  context.check_cancellation();
+  context.handle_warning(fmt::format(
+      "an update by name to {} can keep old files until its publish runs again with its --base: {}",
+      version.name, error.what()));
 }
 
 /// Returns the release time that the embargoed `version` may get. No origin checks dependencies, so a version
@@ -253,6 +297,9 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
                                  ? list_manifests(context, "/")
                                  : list_aliases(context, get_reference(*manifest)));
     sign_internal_names(context, graph.list_internal_names(*manifest));
+    // A postponement must not wait.
+    if (signed_time && release_time <= manifest->embargo->release_time.value_or(UINT64_MAX))
+      record_released_bases_or_warn(context, graph, *manifest);
   }
   // The check holds only for this content.
   NameChangeRequest request =

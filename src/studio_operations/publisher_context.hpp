@@ -70,6 +70,13 @@ struct PublisherContext {
             .is_cancelled = is_cancelled};
   }
 
+  /// Returns a copy with a short timeout, for a step whose failure does not prevent the next one.
+  [[nodiscard]] PublisherContext copy_for_optional_step() const {
+    PublisherContext copy = *this;
+    copy.timeout = std::min(timeout, kCleanupTimeout);
+    return copy;
+  }
+
   /// Returns a copy that no cancellation stops, for the removal of what a failed step has left.
   [[nodiscard]] PublisherContext copy_for_cleanup() const {
     return {identity, private_key, origins, std::min(timeout, kCleanupTimeout), handle_warning};

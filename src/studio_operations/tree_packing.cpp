@@ -396,4 +396,26 @@ PackedSource pack_missing_deltas(const ContentReference& base_reference,
   });
 }
 
+std::vector<Waypoint> fetch_directory_waypoints(std::span<const Manifest> bases,
+                                                const std::filesystem::path& temporary_directory,
+                                                const PublisherContext& context,
+                                                const PublisherOptions& options) {
+  return run_with_pack_progress(context, [&](PackProgress& progress) {
+    PosixFileSystem file_system(SyncSupport::kOptional);
+    std::vector<Waypoint> waypoints;
+    for (const Manifest& manifest : bases.first(std::min(bases.size(), kMaxBaseCount))) {
+      OutputFetcher fetcher = make_base_fetcher({}, options, progress);
+      // The origins serve a content only if they trust its key for its name.
+      const auto trust_store = std::make_shared<TrustStore>(*fetcher.trust_store);
+      trust_store->add_key(manifest.publisher_key);
+      fetcher.trust_store = trust_store;
+      const BaseVersion base = fetch_version(
+          file_system, temporary_directory, progress,
+          get_or_throw(resolve_base(fetcher, to_string(get_reference(manifest)), options.private_key)), 0);
+      if (!base.index.file_hash) waypoints.push_back(make_waypoint(base));
+    }
+    return waypoints;
+  });
+}
+
 }  // namespace rankcast

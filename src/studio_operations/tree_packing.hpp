@@ -54,4 +54,10 @@ PackedSource pack_missing_deltas(const ContentReference& base_reference,
                                  const std::filesystem::path& temporary_directory,
                                  const PublisherContext& context, const PublisherOptions& options);
 
+/// Reads the indexes of the public trees `bases`, and returns at most kMaxBaseCount that are directories.
+std::vector<Waypoint> fetch_directory_waypoints(std::span<const Manifest> bases,
+                                                const std::filesystem::path& temporary_directory,
+                                                const PublisherContext& context,
+                                                const PublisherOptions& options);
+
 }  // namespace rankcast

@@ -101,6 +101,27 @@ bool VersionGraph::has_dependency(const Manifest& version, const ContentReferenc
          });
 }
 
+std::vector<Manifest> VersionGraph::list_released_bases(const Manifest& version) const {
+  std::vector<Manifest> dependencies;
+  std::ranges::copy_if(versions_, std::back_inserter(dependencies), [&](const Manifest& other) {
+    return other.embargo && !other.is_embargoed() && has_dependency(version, get_reference(other));
+  });
+  if (dependencies.empty()) return {};
+  std::set<ContentReference> references = list_bases(version);
+  for (const Manifest& dependency : dependencies) {
+    const ContentReference reference = get_reference(dependency);
+    if (std::ranges::none_of(dependencies,
+                             [&](const Manifest& other) { return has_dependency(other, reference); }))
+      references.insert(reference);
+  }
+  std::vector<Manifest> bases;
+  std::ranges::copy_if(versions_, std::back_inserter(bases), [&](const Manifest& other) {
+    return other.format == ContentFormat::kTree && !other.is_embargoed() &&
+           references.contains(get_reference(other));
+  });
+  return bases;
+}
+
 bool VersionGraph::is_successor(const Manifest& version, const Manifest& base) const {
   if (!list_bases(version).contains(get_reference(base))) return false;
   if (!list_bases(base).contains(get_reference(version))) return true;

@@ -33,6 +33,10 @@ class VersionGraph {
   /// Returns whether `version` has an alias of `base`, which was published under embargo.
   [[nodiscard]] bool has_dependency(const Manifest& version, const ContentReference& base) const;
 
+  /// Returns the public trees to which a delta leads from `version`, and those of its released dependencies
+  /// that it does not have through another one. The result is empty if it has no released dependency.
+  [[nodiscard]] std::vector<Manifest> list_released_bases(const Manifest& version) const;
+
   /// Returns the public versions to which a delta leads from `source`, the newest first.
   [[nodiscard]] std::vector<const Manifest*> list_delta_targets(const VersionIdentity& source) const;
 

@@ -138,15 +138,16 @@ void upload_internal_content(const PublisherContext& context, PublisherOptions o
 }
 
 void upload_waypoint_records(const PublisherContext& context, const PublisherOptions& options,
-                             const PublishOutcome& outcome,
-                             const std::filesystem::path& temporary_directory) {
+                             const std::map<std::string, Bytes>& records,
+                             const std::filesystem::path& temporary_directory,
+                             bool retains_replaced_records) {
   PosixFileSystem file_system(SyncSupport::kOptional);
   std::vector<std::future<void>> uploads;
-  for (const auto& [name, bytes] : make_waypoint_records(context, outcome.manifest, outcome.tree->lineage)) {
+  for (const auto& [name, bytes] : records) {
     const std::filesystem::path path = temporary_directory / fmt::format("record-{}", uploads.size());
     get_or_throw(get_or_throw(file_system.open_file(path, OpenMode::kReadWriteOrCreate))->write_at(0, bytes));
     uploads.push_back(std::async(std::launch::async, upload_internal_content, context.copy_without_handlers(),
-                                 options, name, path, is_embargoed_file(outcome)));
+                                 options, name, path, retains_replaced_records));
   }
   for (std::future<void>& upload : uploads) context.wait_for_call(upload);
 }
@@ -175,8 +176,11 @@ void upload_rollbacks(const PublisherContext& context, PublisherOptions options,
         });
   }
   options.timestamp = outcome.manifest.timestamp;
-  run_or_warn("an indirect rollback",
-              [&] { upload_waypoint_records(context, options, outcome, temporary_directory); });
+  run_or_warn("an indirect rollback", [&] {
+    upload_waypoint_records(context, options,
+                            make_waypoint_records(context, outcome.manifest, outcome.tree->lineage),
+                            temporary_directory, is_embargoed_file(outcome));
+  });
 }
 
 /// An unpublish lists the deltas after its vote, so either it finds those of the embargoed `version`, or this
@@ -256,6 +260,22 @@ void connect_versions(const PublisherContext& context, const Manifest& base, con
       version, pack_missing_deltas(get_reference(base), directory.get_path(), context, options)};
   upload_rollbacks(context, options, outcome, directory.get_path(),
                    fmt::format("{} is published again with --base {}", version.name, base.name));
+}
+
+void record_bases(const PublisherContext& context, const Manifest& version, std::span<const Manifest> bases) {
+  const TemporaryDirectory directory = create_temporary_directory();
+  PublisherOptions options = make_publisher_options(context, version.name, {});
+  options.timestamp = version.timestamp;
+  const std::vector<Waypoint> waypoints =
+      fetch_directory_waypoints(bases, directory.get_path(), context, options);
+  if (waypoints.empty()) return;
+  if (context.origins.size() < kRequiredStoreCount) {
+    throw CommandError({ErrorCode::kInvalidArgument,
+                        fmt::format("the record of its bases needs {} origins", kRequiredStoreCount)});
+  }
+  const RecordLocation location = locate_bases_record({std::make_shared<const Manifest>(version)});
+  upload_waypoint_records(context, options, {{location.name, encode_waypoint_record(location, waypoints)}},
+                          directory.get_path(), false);
 }
 
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request) {

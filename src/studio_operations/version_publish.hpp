@@ -23,4 +23,7 @@ PublishOutcome publish_version(const PublisherContext& context, const PublishReq
 /// Publishes the deltas from the public `base` to the published `version`, and back.
 void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version);
 
+/// Publishes the bases record of `version`, with those of the public trees `bases` that are directories.
+void record_bases(const PublisherContext& context, const Manifest& version, std::span<const Manifest> bases);
+
 }  // namespace rankcast

@@ -5,6 +5,14 @@
 
 namespace rankcast {
 
+Waypoint make_waypoint(const BaseVersion& base) {
+  return {base.get_pack(), base.footer.index_frame, identify_version(base.index)};
+}
+
+Bytes encode_waypoint_record(const RecordLocation& location, const std::vector<Waypoint>& waypoints) {
+  return encode_frame(encode_waypoints(waypoints), 1, location.key);
+}
+
 VersionLineage describe_lineage(const TreeIndex& index, const std::optional<ReleaseKey>& key,
                                 std::span<const BaseVersion> bases) {
   const auto get_hashes = [&files = index.files](const TreeEntry& base_entry) {
@@ -16,7 +24,7 @@ VersionLineage describe_lineage(const TreeIndex& index, const std::optional<Rele
   for (const BaseVersion& base : bases) {
     if (base.get_manifest().is_embargoed() || base.index.file_hash.has_value() != index.file_hash.has_value())
       continue;
-    lineage.bases.push_back({{base.get_pack(), base.footer.index_frame, identify_version(base.index)}});
+    lineage.bases.push_back({make_waypoint(base)});
     if (!index.file_hash)
       lineage.bases.back().fingerprint = compute_fingerprint(base.index.files, get_hashes);
   }
@@ -28,7 +36,7 @@ std::map<std::string, Bytes> make_waypoint_records(const PublisherContext& conte
   std::map<std::string, Bytes> records;
   if (lineage.bases.empty()) return records;
   const auto add_record = [&](const RecordLocation& location, const std::vector<Waypoint>& waypoints) {
-    records.try_emplace(location.name, encode_frame(encode_waypoints(waypoints), 1, location.key));
+    records.try_emplace(location.name, encode_waypoint_record(location, waypoints));
   };
   const Pack pack{std::make_shared<const Manifest>(version), lineage.key};
   std::vector<Waypoint> bases;

@@ -19,6 +19,10 @@ struct VersionLineage {
   std::vector<PublicBase> bases;  ///< Those with a delta.
 };
 
+Waypoint make_waypoint(const BaseVersion& base);
+
+Bytes encode_waypoint_record(const RecordLocation& location, const std::vector<Waypoint>& waypoints);
+
 VersionLineage describe_lineage(const TreeIndex& index, const std::optional<ReleaseKey>& key,
                                 std::span<const BaseVersion> bases);
 

@@ -162,3 +162,34 @@ def test_version_is_signed_again_before_its_base_after_the_removal_of_their_key(
         network.run_unpublish(version)
     for origin in network.origins:
         wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
+
+
+def test_release_connects_a_fix_to_a_first_version_that_has_changed_its_key_under_embargo(network):
+    old_keys, new_keys = network.keys, Keys(network.make_path("keys"))
+    new_keys.network_key = old_keys.network_key
+    studio = Studio(network, "--trust", new_keys.public_key)
+    base, fix = (Content(f"/game/{number}", network.make_path("tree")) for number in (1, 2))
+    for version, file_name in ((base, "dropped"), (fix, "added")):
+        version.path.mkdir()
+        (version.path / file_name).write_text(file_name)
+    network.start_publish(base, "--embargo").wait_for_exit()
+    network.keys = new_keys
+    studio.change_name("release", base.name, "--at", "2200-01-01T00:00:00Z")
+    restart_with_key(studio, old_keys)
+    network.start_publish(fix, "--base", base.name, "--embargo").wait_for_exit()
+    studio.change_name("release", base.name)
+    studio.install_version(base)
+
+    release = run_rankcast("release", fix.name, "--at", "2200-01-01T00:00:00Z", "--origin",
+                           network.origins[0].address, "--key", new_keys.private_key, "--network-key",
+                           new_keys.network_key)
+    assert "can keep old files" in release.stderr
+    assert "warning" not in studio.change_name("release", fix.name, "--at", "2200-01-01T00:00:00Z").stderr
+    studio.run_fetch(fix.name, "--preload")
+    studio.change_name("release", fix.name)
+    for version in (fix, base, fix):
+        studio.install_version(version)
+    for version in (fix, base):
+        network.run_unpublish(version)
+    for origin in network.origins:
+        wait_until(lambda: not list((origin.store_directory / "content").iterdir()), "an empty store")
