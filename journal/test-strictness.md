@@ -34,6 +34,20 @@ One original cannot pass: an origin of three that loses *power* while another is
 [documented cost](../docs/name-history.md#catching-up) of the fix. Three tests replace it: the original order with a restart, the power loss with a catch-up, and
 the original order with the power loss, after which the only remaining copy of the switch must take effect once the other origin is replaced.
 
+## Second review
+
+Another model, which wrote none of those changes, reviewed the two files that the first reviewer had changed itself, and ran the original of each test that was still weaker.
+
+| Test | Observation | Verdict |
+|---|---|---|
+| `TcpFallbackTest` and its derived suites | Every earlier expectation has its limit, and fatal assertions were added. The wait of 300 s instead of 60 s only matters to a seed that has already missed its limit of 10 to 20 s | Stricter |
+| `test_promises.py` | One valid history became an invalid one, and two invalid commands were added | Stricter. A run of the check still exits 0 for that history, as before |
+| The three `ScheduledSwitchTest`s of one holder | Origins now copy a switch, so the third origin had it too. All three passed with an origin that never writes a switch to its disk | **Weaker than the first review found, and restored.** In `SingleHolderSwitchTest`, only the restarted origin has the switch, and all three fail with that mutation |
+| The original order of that test, with the power loss | It fails | It cannot be restored. The remaining origins see the same as in `MembershipTest.SnapshotDoesNotVote...`, where a vote undoes a publish |
+| The two `RemovalTest`s with witnesses | Without a witness, both fail: the restarted origin has not caught up | As strict for a restart of the process, which is what they do: the daemon always has a witness. Without one, they would test a reboot, as in the row above |
+| `DeltaChainTest` with a changed file on a cancelled base | The second preload has 2.0 MB, and the original limit is 0.5 MB | It cannot be restored. The first preload has one key, and `DisclosureTest.VersionHasNoKeyOfAnUnreleasedBaseWhoseFileItChanges` forbids that key in the fix. Only a format with a key per segment could meet both |
+| `RandomUpdateTest` | Seeds 9, 17 and 22 of 30 use the channel. Their versions have no base, and share the program and at most one other file. By name, two are refused without a change, and one is installed beside the old version | Tightened: no other default seed may use the channel, so those are as strict as before. The three are [`version_without_base_keeps_stale_file`](version-without-base-keeps-stale-file.md), because numbered expansions with a changed tool have their shape |
+
 ## Seeded tests
 
 Most `SEEDED_TEST`s had no fatal assertion. Now every seed must show:
@@ -63,7 +77,7 @@ The ten limits that `157bc0b` relaxed concern speed and fairness, and stay.
 |---|---|
 | The promise check excused any write to `root/` of a first installation | Exit 0 after such a write is a violation, unless the rename fell into the write itself |
 | It excused exit 3 of every name that is not public | A name under embargo must get its answer on a live path. Only a name that can be absent, whose denial needs a quorum, and `--wait` are excused |
-| It accepted exit 3 beside a concurrent reverse change | It prints each as the expected failure `contended_progress`. The README lists that issue |
+| It accepted exit 3 beside a concurrent reverse change | It prints each as the expected failure `contended_progress`. [The manual](../docs/name-history.md) has that limit |
 | The manual allowed a longer wait for a confirmation | The check never changed, and allows 3 s |
 | The greedy-client test has no `--deadline` under sanitizers | It stays: the optimized build has the deadline, and `--timeout 20` and the harness's 120 s detect starvation in all builds. Its 64 rounds send 2,560 Interests per session, which exceeds the limit of 1,024 |
 | The replacement of `IsLimitedAgainWhenTheHintFalls` allowed 30 periods instead of 5 | That controller is gone. `IsPacedWhileTheLinkIsFull` allows one period |

@@ -417,6 +417,10 @@ class ScheduledSwitchTest : public ChannelTest {
         cluster.change_name(make_switch_cancellation_request(kChannel, 1, kTestPrivateKey), all_origins)
             .value();
     scheduled_switch = {make_scheduled_switch(records, {kTestName}, target_records, kTestPrivateKey)};
+    store_switch();
+  }
+
+  virtual void store_switch() {
     for (const size_t index : {0, 1})
       ASSERT_THAT(cluster.send_store_request(index, scheduled_switch), is_success());
   }
@@ -448,8 +452,23 @@ class ScheduledSwitchTest : public ChannelTest {
   ScheduledSwitch scheduled_switch;
 };
 
-TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterAPowerLoss) {
-  cluster.stop_origin(1);
+/// Only origin 1 has the switch, and is stopped.
+class SingleHolderSwitchTest : public ScheduledSwitchTest {
+ protected:
+  void store_switch() override {
+    cluster.enable_witnesses();
+    const std::set other_hosts{cluster.get_origin(0).host, cluster.get_origin(2).host};
+    network.set_packet_filter(
+        [other_hosts](const SentPacket& packet) { return !other_hosts.contains(packet.destination); });
+    ASSERT_THAT(cluster.send_store_request(1, scheduled_switch), is_success());
+    cluster.stop_origin(1);
+    network.set_packet_filter({});
+    for (const size_t index : {0, 2})
+      ASSERT_FALSE(cluster.send_store_request(index, HistoryRequest{kChannel}).value().scheduled_switch);
+  }
+};
+
+TEST_F(SingleHolderSwitchTest, HolderSwitchesAtTheReleaseAfterAPowerLoss) {
   cluster.get_origin(1).disk.cut_power();
   cluster.restart_origin(1);
   ASSERT_TRUE(cluster.wait_until_voting(1));
@@ -457,16 +476,14 @@ TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterAPowerLoss) {
   expect_switch_at_the_release();
 }
 
-TEST_F(ScheduledSwitchTest, OneHolderSwitchesAtTheReleaseAfterARestartWithoutTheOther) {
-  cluster.enable_witnesses();
-  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+TEST_F(SingleHolderSwitchTest, HolderSwitchesAtTheReleaseAfterARestartWhileAnotherOriginIsDown) {
+  cluster.stop_origin(0);
   cluster.restart_origin(1);
   expect_switch_at_the_release();
 }
 
-TEST_F(ScheduledSwitchTest, HolderThatLosesPowerWithoutTheOtherSwitchesOnceThatIsReplaced) {
-  cluster.enable_witnesses();
-  for (const size_t index : {0, 1}) cluster.stop_origin(index);
+TEST_F(SingleHolderSwitchTest, HolderThatLosesPowerWhileAnotherOriginIsDownSwitchesOnceThatIsReplaced) {
+  cluster.stop_origin(0);
   cluster.get_origin(1).disk.cut_power();
   cluster.restart_origin(1);
   network.run_for(1min);

@@ -20,7 +20,7 @@ from .workload import Workload
 
 WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload}
 
-# The README lists these known issues. Their violations are printed, but do not change the exit code.
+# docs/name-history.md has these limits. Their violations are printed, but do not change the exit code.
 EXPECTED_FAILURES = {"contended_progress"}
 
 

@@ -15,6 +15,8 @@ using testbed::fold_ascii_case;
 
 enum class FaultKind : uint8_t { kNone, kIoError, kKill, kPowerLoss, kPartialPowerLoss };
 
+constexpr uint64_t kDefaultSeedCount = 30;
+
 enum class UpdateKind : uint8_t { kFetch, kStageAndCommit };
 
 /// What real file systems do, besides failing a call or losing power.
@@ -123,7 +125,7 @@ class RandomUpdateTest : public TreeFixture {
                              old_tree_.at("game").type == EntryType::kExecutable &&
                              !old_tree_.at("game").bytes.empty();
     channel_name = game_channel_name_ =
-        has_program && (has_base || is_replaced_by_name()) ? "" : "/game/stable";
+        has_program && (has_base || is_replaced_by_name(seed)) ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});
     has_expansion_ = false;
@@ -209,7 +211,7 @@ class RandomUpdateTest : public TreeFixture {
 
   /// For versions without a base, which can look like two expansions. The new one must replace the old one if
   /// they have most entries in common, and otherwise either replace it or keep all its other paths.
-  bool is_replaced_by_name() {
+  bool is_replaced_by_name(uint64_t seed) {
     channel_name.clear();
     disk = {};
     write_snapshot(disk, {});
@@ -218,6 +220,8 @@ class RandomUpdateTest : public TreeFixture {
     const Snapshot output = read_snapshot(disk);
     if (output == new_tree_) return true;
     EXPECT_FALSE(has_most_entries(old_tree_, new_tree_) && has_most_entries(new_tree_, old_tree_));
+    // Of the default seeds, only these have such a pair.
+    EXPECT_TRUE(seed >= kDefaultSeedCount || std::set<uint64_t>({9, 17, 22}).contains(seed));
     Snapshot both_trees = is_installed ? new_tree_ : Snapshot();
     both_trees.insert(old_tree_.begin(), old_tree_.end());
     EXPECT_EQ(output, both_trees);
@@ -491,7 +495,7 @@ std::pair<uint64_t, uint64_t> get_seed_range(uint64_t default_count) {
 }
 
 TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(30);
+  const auto [first_seed, end_seed] = get_seed_range(kDefaultSeedCount);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
     create_scenario(seed);
@@ -516,7 +520,7 @@ TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
 }
 
 TEST_F(RandomUpdateTest, DiskAnomaliesLoseNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(30);
+  const auto [first_seed, end_seed] = get_seed_range(kDefaultSeedCount);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
     create_scenario(seed);
