@@ -11,8 +11,7 @@ Case `reversed_unpublish_exits_unavailable`, found by a model developer, by read
 **Fix.** A higher epoch of a published name proves that a tombstone was committed while the command ran. The command takes effect at that instant, proposes nothing more, and exits 0 once a majority has the later record.
 An `unpublish` of one content ID is excluded, because the tombstone may have been that of another content.
 
-**Limit.** A `publish` whose slot and the next one are both taken by others still exits 3, which says that the outcome is unknown. There the two histories have different results, and a second proposal could undo the later change.
-So does a `release` that others overtake without [a new time](overtaken-postponement-exits-unavailable.md).
+**Limit.** A `publish` that may have been completed and withdrawn still exits 3; see [overtaken-publish-exits-unavailable.md](overtaken-publish-exits-unavailable.md).
 
 **Cost.** None.
 

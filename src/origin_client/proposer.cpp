@@ -33,14 +33,32 @@ bool is_in_effect(const NameChange& change, const RecordSet& records) {
   return published && get_release_time(*published) == get_release_time(*manifest);
 }
 
+/// Returns whether any commands can lead from the manifest of `proposal` to `records`, at a later slot.
+bool may_follow_manifest(const RecordSet& records, const NameRecord& proposal) {
+  const uint64_t sequence_number = records.get_sequence_number();
+  const bool has_later_epoch = get_epoch(sequence_number) > get_epoch(proposal.sequence_number);
+  if (const auto manifest = records.find_manifest(proposal.get_reference())) {
+    // No command undoes a release.
+    return has_later_epoch || !manifest->is_embargoed() ||
+           get_release_time(*proposal.get_manifest()) != kImmediateRelease;
+  }
+  const RecordPointer current = records.find_current_record();
+  if (std::holds_alternative<Tombstone>(current->change))
+    return current->get_reference().content_id != kNoContentId;
+  // Another content or a channel needs a tombstone between the two, and a publication after it starts an
+  // epoch.
+  return std::is_gt(compare_slots(sequence_number, proposal.sequence_number + 1)) &&
+         (has_later_epoch || !records.is_published());
+}
+
 /// Returns whether `proposal`, whose slot is closed, can have been committed before `records`.
 bool may_follow_proposal(const RecordSet& records, const NameRecord& proposal) {
   const uint64_t sequence_number = records.get_sequence_number();
+  if (std::is_eq(compare_slots(sequence_number, proposal.sequence_number))) return false;
+  if (proposal.get_manifest() != nullptr) return may_follow_manifest(records, proposal);
   // A publication after a tombstone starts an epoch.
-  if (std::holds_alternative<Tombstone>(proposal.change) && records.is_published() &&
-      get_epoch(sequence_number) <= get_epoch(proposal.sequence_number))
-    return false;
-  return std::is_neq(compare_slots(sequence_number, proposal.sequence_number));
+  return !std::holds_alternative<Tombstone>(proposal.change) || !records.is_published() ||
+         get_epoch(sequence_number) > get_epoch(proposal.sequence_number);
 }
 
 /// Returns whether the name has been withdrawn at some time after `proposal`, a tombstone, was chosen. Only a

@@ -11,7 +11,7 @@ from harness import RANKCAST
 from harness.processes import has_sanitizer
 
 CASES_DIRECTORY = Path(__file__).resolve().parent / "cases"
-EXIT_PASSED, EXIT_FAULT = 0, 1
+EXIT_PASSED, EXIT_FAULT, EXIT_SKIPPED = 0, 1, 77
 REQUIRED_DEVICES = {"/dev/loop-control": r"Volume|mount_xfs|loop", "/dev/fuse": r"exfat|ntfs|bindfs"}
 
 
@@ -59,4 +59,6 @@ def test_case(path):
     output = result.stdout + result.stderr
     if result.returncode == EXIT_FAULT and re.search(r"^FAIL: ", result.stdout, re.MULTILINE):
         raise FaultDetected(output)
+    if result.returncode == EXIT_SKIPPED:
+        pytest.skip(result.stdout.splitlines()[-1])
     assert result.returncode == EXIT_PASSED, output

@@ -11,7 +11,7 @@ CONTROL=1 kills the origin without a `channel set`.
 import time
 
 from harness import (PUBLISHER_ARGUMENTS, TRUST_ARGUMENTS, create_network, report_result, require_condition,
-                     require_success)
+                     require_success, require_trigger)
 from origin_support import IS_CONTROL, wait_until_current
 from studio import generate_bytes, get_name, write_tree
 
@@ -59,17 +59,15 @@ time.sleep(1)
 if not IS_CONTROL:
     change = start_studio_command([third], "channel", "set", CHANNEL, get_name("1.9.1"))
     while not has_vote(third):
-        require_condition(change.process.poll() is None, "`channel set` ended before its vote was observed")
+        require_trigger(change.process.poll() is None, "`channel set` ended before its vote was observed")
         time.sleep(0.002)
     change.process.kill()
 for link in peer_links:
     link.kill_process()
 time.sleep(0.2)
 third.kill_process()
-unpublish = start_studio_command([first, second], "unpublish", get_name("1.9.1")).wait_for_exit()
-# On a slow host the vote reaches a second origin, so the unpublish is refused.
-if not (has_vote(first) or has_vote(second)):
-    require_success(unpublish)
+require_trigger(not (has_vote(first) or has_vote(second)), "the vote has reached a second origin")
+require_studio_command([first, second], "unpublish", get_name("1.9.1"))
 
 for link in peer_links:
     link.start_process()

@@ -21,8 +21,6 @@ if IS_CONTROL:
         studio.require_command(*postponement)
     release = studio.run_command(*command)
 else:
-    # On a slow host the vote reaches a majority and releases the name, so the postponements exit 7.
-    studio.require_command = studio.run_command
     release = studio.overtake_command(command, postponements)
 time.sleep(3)
 fetch = studio.fetch_name(name, "output")

@@ -5,12 +5,10 @@ Expected: it exits 0. With CONTROL=1, the commands run in turn.
 """
 
 from harness import report_result, require_success
-from studio import IS_CONTROL, LinkedStudio, get_name
+from studio import LinkedStudio, get_name
 
 studio = LinkedStudio()
 name, source = get_name("1.0"), studio.network.create_source(1000)
 require_success(studio.network.publish_file(source, name, studio.origins))
 unpublish = studio.overtake_command(["unpublish", name], [["publish", source, name]] * 2)
-# A vote that has reached a second origin is completed and reversed, which is another case.
-expected_codes = [0] if studio.has_isolated_vote or IS_CONTROL else [0, 3]
-report_result(unpublish.exit_code in expected_codes, f"expected exit 0, got {unpublish.format_outcome()}")
+report_result(unpublish.exit_code == 0, f"expected exit 0, got {unpublish.format_outcome()}")
