@@ -6,6 +6,7 @@
 #include "names/directory_messages.hpp"
 #include "names/directory_service.hpp"
 #include "origin_client/listing_node.hpp"
+#include "store/store.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -61,11 +62,11 @@ class FalseDenialTest : public testing::Test {
     return *client.get_result();
   }
 
-  Result<size_t> count_listed_names(const std::string& name_prefix = "/") {
+  Result<size_t> count_listed_names(const std::string& name_prefix = "/", Duration timeout = 4s) {
     ListingOptions options{.faces = cluster.make_face_options(Role::kClient),
                            .trust_store = *trust_store,
                            .query = name_prefix,
-                           .timeout = 4s};
+                           .timeout = timeout};
     for (const NetworkPath& path : paths[0].routers) options.endpoints.push_back({path.remote});
     ListingNode client(options);
     network.start_node(client_host, client);
@@ -124,6 +125,39 @@ class FalseDenialTest : public testing::Test {
   std::shared_ptr<TrustStore> trust_store = std::make_shared<TrustStore>(make_trust_store());
   std::vector<PathOptions> paths{{.routers = {add_client_link(faulty_host)}}};
 };
+
+TEST_F(FalseDenialTest, ListingWaitsUntilTheLogsOfAReadQuorumCanProveIt) {
+  publish_name();
+  // Origin 0 reaches only the new router, so its log stays short and loads first.
+  const HostId router_host = network.add_host();
+  network.set_packet_filter([&](const SentPacket& packet) {
+    const std::array hosts{packet.source, packet.destination};
+    return std::ranges::count(hosts, cluster.get_origin(0).host) == 0 ||
+           std::ranges::count(hosts, router_host) > 0;
+  });
+  cluster.stop_origin(1);
+  std::optional<Store> store = Store::open(cluster.get_origin(1).disk, kStoreDirectory, {}).value();
+  for (int index = 0; index < 200; ++index) {
+    const CommittedRecord committed{
+        sign_name_record(1, make_tombstone({fmt::format("/withdrawn/{}", index)}, 1, kTestPrivateKey),
+                         RecordStage::kCommitted, kTestPrivateKey)};
+    ASSERT_THAT(store->get_record_files().write_record(committed, SpareUse::kAllowed), is_success());
+  }
+  store.reset();
+  cluster.restart_origin(1);
+  ASSERT_TRUE(cluster.wait_until_voting(1));
+  network.run_for(1s);
+  for (const size_t index : {0, 1})
+    network.add_link(router_host, cluster.get_origin(index).host,
+                     make_symmetric_link(100, index == 0 ? 4ms : 1400ms));
+  const std::unique_ptr<Router> router = cluster.start_router(router_host, {0, 1}, make_trust_store());
+  paths = {{.routers = {add_client_link(router_host)}}};
+  network.run_for(6s);
+  const TimePoint start_time = network.get_time();
+  EXPECT_EQ(count_listed_names("/studio", 6s), 1);
+  EXPECT_GT(network.get_time() - start_time, 6s);
+  network.stop_node(router_host);
+}
 
 TEST_F(FalseDenialTest, DenialWithoutAProofIsRefused) {
   alter_request = [](DirectoryRequest& request) { request.denial_nonce = 0; };

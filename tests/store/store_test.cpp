@@ -135,6 +135,22 @@ TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestoreOrADeletedRecord) {
   EXPECT_NE(load_fingerprint(), restored_fingerprint);
 }
 
+TEST_F(StoreTest, WitnessOfALaterFingerprintAppliesToEverySpellingOfTheDirectory) {
+  const StoreId store_id = Store::open(disk, kDirectory, {{1}}, "/")->get_id();
+  const std::string link_path = "/rankcast-" + to_string(store_id);
+  const Digest fingerprint = Store::open(disk, kDirectory, {{2}}, "/")->get_record_files().get_fingerprint();
+  testbed::SimulatedFileSystem later_disk;
+  later_disk.copy_from(disk);
+  ASSERT_NE(Store::open(later_disk, kDirectory, {{3}}, "/")->get_record_files().get_fingerprint(),
+            fingerprint);
+
+  const std::string directory = fmt::format("/.{}/", kDirectory);
+  EXPECT_EQ(Store::open(disk, directory, {{4}}, "/")->get_record_files().get_fingerprint(), fingerprint);
+  ASSERT_TRUE(disk.remove_file(link_path));
+  ASSERT_TRUE(disk.create_link(link_path, later_disk.read_link(link_path).value()));
+  EXPECT_NE(Store::open(disk, directory, {{5}}, "/")->get_record_files().get_fingerprint(), fingerprint);
+}
+
 TEST_F(StoreTest, ReadVerifiesThroughEveryLevelOfHashPages) {
   constexpr GenerationIndex kLastIndex = kHashesPerPage;
   const Manifest manifest = import_content("/a", (kLastIndex * kGenerationBytes) + 1);
