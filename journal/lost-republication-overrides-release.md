@@ -7,7 +7,7 @@ Case `lost_republication_overrides_release`, found by a model developer, by read
 **Cause.** A release keeps its epoch, so that channels keep resolving. The lost publication has a higher one.
 
 **Fix.** Within one history, a higher epoch has a later slot. A record with a lower epoch and a later slot therefore follows a restore that has lost the other one. An origin
-ignores such a lost record from a router, and every catalog forgets it once only retired logs have it.
+ignores such a lost record from a router, and every catalog forgets it once only unreachable origins have it.
 
 | Rejected option | Why |
 |---|---|

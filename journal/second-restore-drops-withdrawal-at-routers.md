@@ -8,10 +8,8 @@ Case `second_restore_drops_withdrawal_at_routers`, found by an independent model
 
 **Fix.** An origin does not apply the rule to a manifest of the backup with which it has started. A router offers each record to the origins when it drops it.
 
-That was at first known only in the run after the restore, so a restart of all origins lost the changes again, as a tester saw. A later run now takes a record whose file is older than the restore
-for one of the backup. The case includes that restart.
-
-**Limit.** After such a restart, the changes stay lost if every origin has rewritten the record since the restore, or its file has a time from the last 7 s before it.
+That was at first known only in the run after the restore, so a restart of all origins lost the changes again, as a tester saw. The origin therefore [stores a mark](fast-clock-revives-lost-schedule.md) for each such
+manifest. The case includes that restart.
 
 **Cost.** None.
 

@@ -117,9 +117,13 @@ bool follows_loss_of(const NameRecord& later, const NameRecord& lost) {
          get_slot(later.sequence_number) > get_min_slot(lost_epoch);
 }
 
-bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch) {
+bool has_slot_after_restore(uint64_t sequence_number, uint64_t restore_epoch) {
   const uint64_t min_slot = get_min_slot(restore_epoch);
-  return later.get_manifest() != nullptr && min_slot > 0 && get_slot(later.sequence_number) >= min_slot &&
+  return min_slot > 0 && get_slot(sequence_number) >= min_slot;
+}
+
+bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch) {
+  return later.get_manifest() != nullptr && has_slot_after_restore(later.sequence_number, restore_epoch) &&
          get_epoch(other.sequence_number) < restore_epoch && other.signature != later.signature &&
          supersedes(other, later);
 }

@@ -56,6 +56,10 @@ bool supersedes(const NameRecord& newer, const NameRecord& older);
 /// supersedes it nevertheless, because it belongs to a later publication, and `later` had to keep its epoch.
 bool follows_loss_of(const NameRecord& later, const NameRecord& lost);
 
+/// Returns whether the slot is as late as that of a published name's first vote after the restore that has
+/// set `restore_epoch`. A vote after an earlier restore in the same hour has such a slot too.
+bool has_slot_after_restore(uint64_t sequence_number, uint64_t restore_epoch);
+
 /// Returns whether the slot of `later` is that of a vote after the restore that has set `restore_epoch`, and
 /// `other` supersedes it from an earlier epoch than that. `other` can also be a true successor.
 bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch);

@@ -30,9 +30,9 @@ class RoutingAgent::Implementation final : public FaceListener {
         trust_(faces, neighbors_.get_neighbors(), origins_, authenticator_, routes_, make_route_sender()),
         peer_group_(faces, neighbors_.get_neighbors(), routes_, make_route_sender()),
         catalog_(std::move(trust_store)),
-        replicator_(node_id_, faces.get_options().role, catalog_, routes_, neighbors_.get_neighbors(),
-                    origins_, make_sender()),
         queries_(faces.get_options(), catalog_, routes_, origins_, make_sender()),
+        replicator_(node_id_, faces.get_options().role, catalog_, routes_, neighbors_.get_neighbors(),
+                    origins_, make_sender(), queries_),
         record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
         prover_(routes_, origins_, queries_),
@@ -335,8 +335,8 @@ class RoutingAgent::Implementation final : public FaceListener {
   TrustExchange trust_;
   PeerGroup peer_group_;
   Catalog catalog_;
-  CatalogReplicator replicator_;
   QueryForwarder queries_;
+  CatalogReplicator replicator_;
   RecordExchange record_exchange_;
   ReadBarrier barrier_;
   DenialProver prover_;

@@ -459,9 +459,10 @@ void Catalog::drop_lost_record(NameMap::iterator name) {
   };
   const auto get_record = [](const StoredEntry& stored) { return stored.entry.record; };
   if (!current || std::ranges::none_of(name->second.entries, follows_loss, get_record)) return;
+  // While an origin is down, its log from before the restore is not retired.
   RecordSet logged_records;
   for (const auto& [origin_id, entry] : name->second.entries) {
-    if (!entry.ballot && !voters_.is_retired(origin_id)) logged_records.add_record(entry.record);
+    if (!entry.ballot && !voters_.is_unreachable(origin_id)) logged_records.add_record(entry.record);
   }
   if (std::ranges::none_of(logged_records.get_records(), follows_loss)) return;
   if (!logged_records.has_replaced_lost_record(*current)) dropped_records_.push_back(current);

@@ -210,7 +210,7 @@ class Catalog {
   bool intern_record(CatalogEntry& entry, SignatureCheck check);
   void add_record(NameMap::iterator name, const RecordPointer& record);
 
-  /// Forgets a record that only retired logs have, if the others have one that follows its loss.
+  /// Forgets a record that only unreachable origins have, if the others have one that follows its loss.
   void drop_lost_record(NameMap::iterator name);
   void remove_from_indexes(NameMap::iterator name);
 

@@ -136,6 +136,13 @@ void CatalogReplicator::select_upstream(TimePoint now, NodeId origin_id, Stream&
 TimePoint CatalogReplicator::renew_subscription(TimePoint now, NodeId origin_id, Stream& stream) {
   // A publisher copies a log only to relay it between origins that have no other path.
   if (stream.is_subscribed || (role_ == Role::kPublisher && stream.subscribers.empty())) return kNoDeadline;
+  if (needs_first_answer(origin_id)) {
+    if (now >= stream.next_query_time) {
+      stream.next_query_time = now + kQueryRetryInterval;
+      queries_->send_query({.origin_id = origin_id, .key = std::string()});  // Its answer opens the log.
+    }
+    return stream.next_query_time;
+  }
   if (now < stream.next_subscription_time) return stream.next_subscription_time;
   const LogState* log = catalog_->find_log(origin_id);
   send_message_(*stream.upstream, CatalogSubscription{.origin_id = origin_id,
@@ -143,6 +150,12 @@ TimePoint CatalogReplicator::renew_subscription(TimePoint now, NodeId origin_id,
                                                       .has_checkpoint = stream.has_checkpoint});
   stream.is_subscribed = true;
   return kNoDeadline;
+}
+
+bool CatalogReplicator::needs_first_answer(NodeId origin_id) const {
+  return role_ == Role::kOrigin && catalog_->find_log(origin_id) == nullptr &&
+         std::ranges::none_of(*neighbors_,
+                              [&](const auto& item) { return item.second.node_id == origin_id; });
 }
 
 void CatalogReplicator::serve_subscribers(NodeId origin_id, Stream& stream) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "names/checkpoint_exchange.hpp"
+#include "names/query_forwarder.hpp"
 #include "routing/distance_vector.hpp"
 #include "routing/origin_registry.hpp"
 
@@ -19,14 +20,15 @@ class CatalogReplicator {
  public:
   CatalogReplicator(NodeId node_id, Role role, Catalog& catalog, const DistanceVector& routes,
                     const NeighborMap& neighbors, const OriginRegistry& origins,
-                    RoutingMessageSender send_message)
+                    RoutingMessageSender send_message, QueryForwarder& queries)
       : node_id_(node_id),
         role_(role),
         catalog_(&catalog),
         routes_(&routes),
         neighbors_(&neighbors),
         origins_(&origins),
-        send_message_(std::move(send_message)) {}
+        send_message_(std::move(send_message)),
+        queries_(&queries) {}
 
   void add_subscription(FaceId face_id, const CatalogSubscription& subscription);
   void apply_delta(TimePoint now, FaceId face_id, const CatalogDelta& delta);
@@ -45,6 +47,7 @@ class CatalogReplicator {
     bool is_subscribed = false;
     bool has_checkpoint = false;  ///< The last delta from `upstream` had one.
     TimePoint next_subscription_time = TimePoint::min();
+    TimePoint next_query_time = TimePoint::min();
     std::map<FaceId, CatalogSubscription> subscribers;
     CheckpointExchange checkpoints;
   };
@@ -52,6 +55,10 @@ class CatalogReplicator {
   void match_checkpoint(TimePoint now, const LogCheckpoint& checkpoint, LogState& log, Stream& stream);
   void select_upstream(TimePoint now, NodeId origin_id, Stream& stream);
   TimePoint renew_subscription(TimePoint now, NodeId origin_id, Stream& stream);
+
+  /// Returns whether this node is an origin that has no evidence that the other run still exists. A router
+  /// that was paused has routes to runs from before a restore, whose logs have lost records.
+  [[nodiscard]] bool needs_first_answer(NodeId origin_id) const;
   void serve_subscribers(NodeId origin_id, Stream& stream);
   TimePoint remove_obsolete_logs(TimePoint now);
   [[nodiscard]] bool is_superseded(NodeId origin_id) const;
@@ -63,6 +70,7 @@ class CatalogReplicator {
   const NeighborMap* neighbors_;
   const OriginRegistry* origins_;
   RoutingMessageSender send_message_;
+  QueryForwarder* queries_;
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, TimePoint> expiry_times_;  ///< For the logs of unreachable origins.
   uint64_t mismatch_count_ = 0;

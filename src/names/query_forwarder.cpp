@@ -120,9 +120,13 @@ bool QueryForwarder::handle_answer(CatalogAnswer& answer) {
     ++invalid_answer_count_;
     return false;
   }
+  // Any node answers for a content, so that is no evidence for CatalogReplicator::needs_first_answer().
+  const bool is_unproven_run = routes_->get_route(node_id_).distance == 0 &&
+                               catalog_->find_log(origin_id) == nullptr &&
+                               std::holds_alternative<ContentId>(answer.query.key);
   // A synchronized log gets the entries with its next delta, and until then they would hold back its
   // checkpoint.
-  if (!catalog_->open_log(*origin).is_synchronized || is_result) {
+  if (!is_unproven_run && (!catalog_->open_log(*origin).is_synchronized || is_result)) {
     for (const CatalogEntry& entry : answer.entries) catalog_->add_entry(origin_id, entry);
   }
   if (is_last_hop) return is_result;

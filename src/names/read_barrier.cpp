@@ -26,6 +26,12 @@ size_t get_origin_count(std::span<const OriginReport> reports) {
   return origin_count;
 }
 
+bool has_read_quorum(std::span<const OriginReport> reports) {
+  const auto current_count = std::ranges::count(
+      reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; });
+  return std::cmp_greater_equal(current_count, get_read_quorum(get_origin_count(reports)));
+}
+
 bool is_record_replicated(const Catalog& catalog, std::string_view name,
                           std::span<const OriginReport> reports) {
   if (catalog.get_records(name).get_sequence_number() == 0) return true;

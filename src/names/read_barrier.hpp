@@ -19,6 +19,9 @@ void add_report(std::vector<OriginReport>& reports, const OriginReport& report);
 /// Returns the highest count that any origin reports, or the number of reports if that is higher.
 size_t get_origin_count(std::span<const OriginReport> reports);
 
+/// Returns whether a read quorum of `reports` is from origins that have caught up.
+bool has_read_quorum(std::span<const OriginReport> reports);
+
 /// Returns whether `reports` prove that a majority has stored the current record of `name`. A change takes
 /// effect at that moment: from then on, every read quorum has its record.
 bool is_record_replicated(const Catalog& catalog, std::string_view name,

@@ -33,6 +33,11 @@ void VoterSet::set_origins(std::vector<Origin> origins) {
   if (is_complete_) retired_ids_ = std::move(unreachable_ids);
 }
 
+bool VoterSet::is_unreachable(NodeId origin_id) const {
+  const auto origin = std::ranges::find(origins_, origin_id, &Origin::origin_id);
+  return origin != origins_.end() && !origin->is_reachable;
+}
+
 bool VoterSet::is_majority(const std::set<NodeId>& origin_ids, const std::set<NodeId>& other_ids) const {
   const auto is_selected = [&](const Origin& origin) { return origin_ids.contains(origin.origin_id); };
   // The route to a store that has just been replaced can outlast the start of its successor.

@@ -30,6 +30,7 @@ class VoterSet {
                                  const std::set<NodeId>& other_ids = {}) const;
 
   /// Returns whether a complete set of other origins has been running since this one became unreachable.
+  [[nodiscard]] bool is_unreachable(NodeId origin_id) const;
   [[nodiscard]] bool is_retired(NodeId origin_id) const { return retired_ids_.contains(origin_id); }
 
   /// Returns whether as many origins as the network has are reachable and have caught up.

@@ -8,9 +8,6 @@ namespace {
 /// Bounds the memory that requests for arbitrary names can occupy.
 constexpr size_t kMaxPromiseCount = 65'536;
 
-/// Each origin that catches up after a restore can raise the epoch one further beyond the clock.
-constexpr uint64_t kMaxEpochLeadSeconds = 6;
-
 tl::unexpected<VoteResult> make_refusal(const Error& error) {
   return tl::unexpected(
       VoteResult{error.code == ErrorCode::kUntrusted ? VoteOutcome::kUntrusted : VoteOutcome::kUnavailable,
@@ -24,26 +21,12 @@ tl::unexpected<VoteResult> make_outdated_refusal(uint64_t promised_round) {
 
 }  // namespace
 
-void Acceptor::load_votes(const StoreRecords& loaded, const RecordFiles& files) {
-  const VoterStatus status = membership_->get_status();
-  // The epoch is the time of the last restore in seconds, so the files show it after a restart too.
-  const uint64_t restore_time_s =
-      std::max(get_epoch(status.max_round), kMaxEpochLeadSeconds) - kMaxEpochLeadSeconds;
-  const auto is_restored = [&](const Record& record) {
-    return status.state < VoterState::kIntact ||
-           (restore_time_s > 0 &&
-            std::cmp_less(files.find_write_time_ns(record).value_or(INT64_MAX) / 1'000'000'000,
-                          restore_time_s));
-  };
+void Acceptor::load_votes(const StoreRecords& loaded) {
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* vote = std::get_if<Vote>(&loaded_record.record)) {
       votes_[vote->proposal.get_name()] = *vote;
       routing_->add_local_vote(*vote);
     }
-    const auto* committed = std::get_if<CommittedRecord>(&loaded_record.record);
-    if (committed != nullptr && committed->record.get_manifest() != nullptr &&
-        is_restored(loaded_record.record))
-      restored_signatures_.insert(committed->record.signature);
   }
 }
 
@@ -214,15 +197,6 @@ bool Acceptor::is_content_proposed(const Manifest& manifest, const NameRecord* n
   const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
   return (pending && needs_content(*pending)) ||
          (votes_.contains(manifest.name) && needs_content(votes_.at(manifest.name)));
-}
-
-bool Acceptor::may_be_lost(const NameRecord& record) const {
-  const Manifest* manifest = record.get_manifest();
-  const bool is_release = manifest != nullptr && manifest->embargo &&
-                          (!manifest->is_embargoed() || manifest->embargo->release_time == kImmediateRelease);
-  const RecordPointer current = routing_->get_catalog().get_records(record.get_name()).find_current_record();
-  return current && !is_release && !restored_signatures_.contains(current->signature) &&
-         may_follow_loss_of(*current, record, get_epoch(membership_->get_status().max_round));
 }
 
 Result<> Acceptor::verify_record(const std::string& name, const NameRecord& record, RecordStage stage) const {

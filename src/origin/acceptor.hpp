@@ -37,7 +37,7 @@ class Acceptor {
         delegate_(&delegate) {}
 
   /// Call it once, after RoutingAgent::start_origin().
-  void load_votes(const StoreRecords& loaded, const RecordFiles& files);
+  void load_votes(const StoreRecords& loaded);
 
   /// Stores the pending votes of all origins, which include those that this store may have lost.
   void adopt_pending_votes();
@@ -52,10 +52,6 @@ class Acceptor {
   /// Returns whether a vote of any origin may still publish the content under the name of `manifest`,
   /// after `new_record` if that is not nullptr.
   [[nodiscard]] bool is_content_proposed(const Manifest& manifest, const NameRecord* new_record) const;
-
-  /// Returns whether a restore may have lost `record`, and a publisher has changed the name since. Only the
-  /// log of an origin may then replace that change. A release is exempt, because it cannot be undone.
-  [[nodiscard]] bool may_be_lost(const NameRecord& record) const;
 
  private:
   /// Returns whether the effect of a request has reached the disk.
@@ -89,7 +85,6 @@ class Acceptor {
   std::map<std::string, Ballot> promised_ballots_;  ///< In this run. Membership covers the earlier runs.
   uint64_t evicted_round_ = 0;                      ///< The highest round of the evicted promises.
   std::map<std::string, Vote> votes_;
-  std::set<Signature> restored_signatures_;  ///< Of the manifests from before the last restore.
 };
 
 }  // namespace rankcast

@@ -17,6 +17,16 @@ MemberId get_member_id(const OriginReport& report) {
   return report.status.member_ids.empty() ? MemberId{} : report.status.member_ids.front();
 }
 
+/// Returns the median of the reported clocks, so that one wrong clock gives no origin an epoch of its own.
+uint64_t get_median_time(std::span<const OriginReport> reports, uint64_t own_time) {
+  std::vector<uint64_t> times;
+  for (const OriginReport& report : reports) {
+    if (report.status.unix_time > 0) times.push_back(report.status.unix_time);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? own_time : times[times.size() / 2];
+}
+
 }  // namespace
 
 Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& store,
@@ -38,6 +48,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
   }
+  loaded_member_ids_ = record_.member_ids;
   const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   previous_origin_count_ = record_.origin_count;
@@ -184,15 +195,27 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
                     reports.size(), origin_count, intact_count, current_count);
     return;
   }
+  const uint64_t loaded_epoch = get_epoch(record_.max_round);
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
-  if (const size_t store_count = std::max(origin_count, previous_origin_count_);
-      count_reliable_stores(store_count) < get_read_quorum(store_count) && has_history(reports)) {
+  const size_t store_count = std::max(origin_count, previous_origin_count_);
+  if (count_reliable_stores(store_count) < get_read_quorum(store_count) && has_history(reports)) {
     spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
     // Publishers take the epoch from the round. No name changes often enough to overtake the clock.
-    record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, unix_time - get_slot(unix_time));
+    const uint64_t restore_time = get_median_time(reports, unix_time);
+    record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, restore_time - get_slot(restore_time));
   }
+  is_restored_with_others_ = !record_.fingerprint && get_epoch(record_.max_round) > loaded_epoch &&
+                             !has_known_quorum(reports, store_count);
   store_logs(origin_count);
+}
+
+bool Membership::has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const {
+  const auto known_count = std::ranges::count_if(reports, [this](const OriginReport& report) {
+    return report.origin_id != node_id_ && report.status.state >= VoterState::kIntact &&
+           std::ranges::count(loaded_member_ids_, get_member_id(report)) > 0;
+  });
+  return std::cmp_greater_equal(known_count, get_read_quorum(store_count));
 }
 
 bool Membership::is_unproven(const OriginReport& report) const {

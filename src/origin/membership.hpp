@@ -30,6 +30,10 @@ class Membership {
   /// Returns whether any origin may ever have caught up with too few reliable stores, which raises the epoch.
   [[nodiscard]] bool may_have_lost_changes() const { return get_epoch(record_.max_round) > 0; }
 
+  /// Returns whether the catch-up has shown that this store is a copy from before a loss of history, which
+  /// has also taken the other stores. A store that was moved, or restored alone, is none.
+  [[nodiscard]] bool is_restored_with_others() const { return is_restored_with_others_; }
+
   /// Earlier runs of this origin may have promised any ballot up to this round.
   [[nodiscard]] uint64_t get_initial_round() const { return initial_round_; }
 
@@ -58,6 +62,9 @@ class Membership {
   /// Returns false if the network is new. A store of format 1 can be a backup from before later changes.
   [[nodiscard]] bool has_history(std::span<const OriginReport> reports) const;
 
+  /// Returns whether a read quorum of the other stores that this one knew at its start is still intact.
+  [[nodiscard]] bool has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const;
+
   void update_members(std::span<const OriginReport> reports);
 
   /// Returns whether another store has taken the position of this one, whose votes it may have replaced.
@@ -75,11 +82,13 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   WitnessProof witness_proof_;
   bool is_new_store_;
+  bool is_restored_with_others_ = false;
   bool is_discovering_ = true;
   bool has_unregistered_origin_ = false;          ///< A read has not made every reachable origin a member.
   std::map<NodeId, MemberId> member_ids_by_run_;  ///< The runs of members that have reported.
   std::set<NodeId> replaced_run_ids_;  ///< Those that have left MembershipRecord::member_ids since.
   bool has_surplus_origin_ = false;    ///< One of those is reachable, and counts as a further origin.
+  std::vector<MemberId> loaded_member_ids_;
   size_t unresolved_peer_count_ = 0;
   size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
   uint16_t previous_configured_count_ = 0;

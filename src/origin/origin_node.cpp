@@ -4,6 +4,7 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "origin/acceptor.hpp"
+#include "origin/lost_record_filter.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
 #include "origin/startup_verifier.hpp"
@@ -43,8 +44,13 @@ class OriginNode::Implementation final : public RoutingDelegate,
         writer_(store_, records, executor),
         revocations_(records, faces_, routing_, writer_),
         membership_(options_.faces.node_id, options_.origin_count, store_, records, routing_, writer_,
-                    [this] { acceptor_.adopt_pending_votes(); }),
+                    [this] {
+                      lost_records_.handle_catch_up();
+                      acceptor_.adopt_pending_votes();
+                    }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
+        lost_records_(records, routing_, membership_, writer_,
+                      [this](const RecordPointer& record) { store_record(record); }),
         inventory_(store_, executor, routing_, writer_, *this),
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
@@ -63,7 +69,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         server_(faces_, executor, *this, cache_) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
-    acceptor_.load_votes(records, store_.get_record_files());
+    acceptor_.load_votes(records);
     inventory_.load_records(records, std::move(content_ids));
     escrow_.remove_orphaned_keys(inventory_);
     routing_.set_peers(options_.peers);
@@ -75,7 +81,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_record(TimePoint /*now*/, const RecordPointer& record) override {
-    if (!acceptor_.may_be_lost(*record)) store_record(record);
+    lost_records_.handle_record(record);
   }
 
   void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
@@ -198,6 +204,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   RevocationStore revocations_;
   Membership membership_;
   Acceptor acceptor_;
+  LostRecordFilter lost_records_;
   Inventory inventory_;
   KeyEscrow escrow_;
   ReleaseScheduler releases_;
@@ -249,9 +256,10 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   node.poll_time_ = now;
   if (std::exchange(node.has_new_vote_request_, false)) node.last_vote_time_ = now;
   node.transfers_.collect_results();
-  const TimePoint deadline = std::min({node.routing_.poll(now), node.writer_.poll(now),
-                                       node.membership_.poll(now, node.options_.get_unix_time(now)),
-                                       node.releases_.poll(now), node.switches_.poll(now)});
+  const uint64_t unix_time = node.options_.get_unix_time(now);
+  const TimePoint deadline =
+      std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now, unix_time),
+                node.lost_records_.poll(now, unix_time), node.releases_.poll(now), node.switches_.poll(now)});
   node.remove_restored_orphans();
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),

@@ -32,7 +32,8 @@ struct OriginOptions {
   uint64_t cache_size_bytes = uint64_t{256} << 20;
   ScrubOptions scrub;
 
-  /// Returns the wall clock in microseconds since the Unix epoch. Only scheduled releases use it.
+  /// Returns the wall clock in microseconds since the Unix epoch. Scheduled releases and the epoch of a
+  /// restore use it.
   std::function<uint64_t(TimePoint now)> get_unix_time = [](TimePoint now) {
     return static_cast<uint64_t>(now.time_since_epoch() / 1us);
   };

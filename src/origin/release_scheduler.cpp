@@ -9,12 +9,6 @@ constexpr Duration kEmbargoScanInterval = 1s;
 constexpr Duration kFinalSamplingInterval = 100ms;
 constexpr Duration kFinalSamplingPeriod = 2s;
 
-bool has_read_quorum(std::span<const OriginReport> reports) {
-  const auto current_count = std::ranges::count(
-      reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; });
-  return std::cmp_greater_equal(current_count, get_read_quorum(get_origin_count(reports)));
-}
-
 RecordPointer attach_key(const NameRecord& record, const std::optional<ReleaseKey>& key) {
   NameRecord released = record;
   std::get<Manifest>(released.change).embargo->key = key;

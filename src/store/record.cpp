@@ -50,6 +50,10 @@ void write_body(ByteWriter& writer, const SwitchRecord& scheduled) {
   write_name_record(writer, scheduled.record);
 }
 
+void write_body(ByteWriter& writer, const RestoredRecord& restored) {
+  writer.write_bytes(restored.signature);
+}
+
 Record read_body(ByteReader& reader) {
   switch (reader.read_integer<uint8_t>()) {
     case 0:
@@ -73,6 +77,8 @@ Record read_body(ByteReader& reader) {
       return HistoryRecord{read_name_record(reader)};
     case 8:
       return SwitchRecord{read_name_record(reader)};
+    case 9:
+      return RestoredRecord{reader.read_array<kSignatureBytes>()};
     default:
       reader.set_invalid();
       return {};
@@ -152,6 +158,8 @@ std::string get_record_file_name(const Record& record) {
                           ".history");
   if (const auto* scheduled = std::get_if<SwitchRecord>(&record))
     return make_file_name({scheduled->record.get_name()}, ".switch");
+  if (const auto* restored = std::get_if<RestoredRecord>(&record))
+    return format_hex(compute_sha256(restored->signature)) + ".restored";
   return std::holds_alternative<StoreId>(record) ? "identity" : "origins.membership";
 }
 

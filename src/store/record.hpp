@@ -54,9 +54,16 @@ struct SwitchRecord {
   bool operator==(const SwitchRecord&) const = default;
 };
 
+/// Marks a manifest as one of the backup that a restore of the origins has returned to, although its slot is
+/// that of a later vote.
+struct RestoredRecord {
+  Signature signature{};  ///< Of the name record.
+  bool operator==(const RestoredRecord&) const = default;
+};
+
 /// The index of an alternative is its type byte on disk.
 using Record = std::variant<StoreId, UploadRecord, CommittedRecord, Vote, MembershipRecord, EscrowRecord,
-                            NodeRevocation, HistoryRecord, SwitchRecord>;
+                            NodeRevocation, HistoryRecord, SwitchRecord, RestoredRecord>;
 
 Bytes encode_record(const Record& record);
 

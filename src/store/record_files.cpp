@@ -27,7 +27,7 @@ size_t count_usable_spare_files(const Record& record, SpareUse spare_use, bool i
 
 bool is_record_file_name(std::string_view file_name) {
   return std::ranges::any_of(std::array{".publication", ".tombstone", ".channel", ".vote", ".key",
-                                        ".membership", ".revocation", ".history", ".switch"},
+                                        ".membership", ".revocation", ".history", ".switch", ".restored"},
                              [&](const char* extension) { return file_name.ends_with(extension); });
 }
 
@@ -120,12 +120,6 @@ Result<StoreRecords> RecordFiles::load_records() const {
     }
   }
   return loaded;
-}
-
-std::optional<int64_t> RecordFiles::find_write_time_ns(const Record& record) const {
-  const Path path = get_record_directory(store_directory_) / get_record_file_name(record);
-  const auto status = file_system_->get_status(path).value_or(std::nullopt);
-  return status ? std::optional(status->modification_time_ns) : std::nullopt;
 }
 
 Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) const {

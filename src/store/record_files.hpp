@@ -54,9 +54,6 @@ class RecordFiles {
   /// Returns whether the store is a copy whose content files had not been verified when it was opened.
   [[nodiscard]] bool has_unverified_content() const { return has_unverified_content_; }
 
-  /// Returns when `record` was written, in nanoseconds since the Unix epoch, if its file can be found.
-  [[nodiscard]] std::optional<int64_t> find_write_time_ns(const Record& record) const;
-
   /// Reads every record but the identity from the device.
   [[nodiscard]] Result<StoreRecords> load_records() const;
 

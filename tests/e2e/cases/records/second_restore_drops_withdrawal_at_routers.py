@@ -62,7 +62,7 @@ for name in NAMES:
 back_up_stores()
 run_command("unpublish", "/game/withdrawn")
 run_command("release", "/game/postponed", "--at", "2100-03-01T17:00:00Z")
-time.sleep(7)  # A record from the last seconds before a restore counts as a later one.
+time.sleep(1)
 wait_until_ready(router)
 router.process.send_signal(signal.SIGSTOP)
 restore_stores()
