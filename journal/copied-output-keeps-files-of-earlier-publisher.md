@@ -1,4 +1,4 @@
-# Copied output keeps files of earlier publisher (open)
+# Copied output keeps files of earlier publisher
 
 Case `copied_output_keeps_files_of_earlier_publisher`, found by an independent model tester (a second review of the chain of bases).
 
@@ -7,7 +7,6 @@ if release 3e2d03f has published 1.1, although each has its predecessor as `--ba
 
 **Cause.** The fix for `unpublished_expansion_base_deletes_copied_game` distrusts a base without a name. A regression against 968c958.
 
-**Not fixed.** The two cases differ only in why the name is missing, and the deletion is the greater harm.
-See [product-identity.md](product-identity.md#the-chain-of-bases).
+**Fix.** The fetch finds the missing name by the hash of the base; see [expansion-of-earlier-publisher-deletes-copied-game.md](expansion-of-earlier-publisher-deletes-copied-game.md), also for the cost.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case, and `PrecedingNamesReplaceAMissingBasesRecord`.

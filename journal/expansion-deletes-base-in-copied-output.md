@@ -9,7 +9,7 @@ name its base.
 
 **Fix.** The `bases` records name each base. The dropped files stay if a base that is not numbered like the version accounts for a third of the present bytes,
 or if its numbered name differs in a word.
-The first attempt, which remains, kept them only if the expansion changes no program. It is all that applies if 3e2d03f has published the expansion, or if its base was under embargo.
+The first attempt, which remains, kept them only if the expansion changes no program.
 See [product-identity.md](product-identity.md#the-chain-of-bases).
 
 **Cost.** An update with unnumbered names that drops that much of a copied installation keeps those files, with a warning.

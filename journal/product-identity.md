@@ -108,8 +108,9 @@ Those that lost files fell from 24 to 20. The ones examined were expansions that
 Most paths and a changed program therefore no longer suffice between numbered names that differ in a word.
 
 A review of that version found 16 faults, nine of them regressions, although the generator had shown no new cause of a deletion: it had no templates, republished names
-or earlier releases. Eleven are fixed, mostly by restoring the earlier conditions beside the chain. The README lists the other five. A second review found three
-more deletions in the wider conditions for branches and renamed programs, which now need most paths and half of the bytes, and four updates that keep old files, which stay open.
+or earlier releases. Eleven are fixed, mostly by restoring the earlier conditions beside the chain. A second review found three
+more deletions in the wider conditions for branches and renamed programs, which now need most paths and half of the bytes, and four updates that keep old files.
+Each of the remaining cases has its own file, and the README lists the open ones.
 
 **Cost.** Each fetch of a version with a base reads its plan, which shares the last generations with the footer. Each name of a base costs a lookup and a request,
 for at most 32 bases, also after a preload. The first version downloaded the plan where a stored preload of 3e2d03f lacked it, which a test forbids; it now does without. Another test showed that it fetched names which could decide nothing. No format version changes.
@@ -122,7 +123,7 @@ for at most 32 bases, also after a preload. The first version downloaded the pla
 - So is `1.0-moon` with `1.0` as `--base`, if it changes the game's executable: it equals `1.0-hotfix`.
 - If 968c958 has merged a game with an unnumbered expansion that changes its program, and the channel's earlier target is unpublished, the first fetch by that
   channel deletes the game once more, as that release does.
-- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md), if the base has no published name.
+- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md), if the base has no numbered name and its files hold less than a third of the bytes.
 
 **Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs and no changed one, with less than half of the bytes in common, or
 with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice. A suspect record costs one lookup and one index.

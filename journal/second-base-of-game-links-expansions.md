@@ -1,4 +1,4 @@
-# Second base of game links expansions (open)
+# Second base of game links expansions
 
 Case `second_base_of_game_links_expansions`, found by an independent model tester (a review of the chain of bases).
 
@@ -7,7 +7,15 @@ between them has dlc/1 as a second `--base` to reuse one of its archives.
 
 **Cause.** The hashes lead from `dlc/2` through the game to `dlc/1`, as they lead from `1.2` through `beta/1` to `1.0`.
 
-**Not fixed.** Requiring a chain of like names is untried, and would keep old files in the second situation.
-See [product-identity.md](product-identity.md#the-chain-of-bases).
+**Fix.** Of the several bases of an intermediate version, only the one with the smallest delta is its predecessor, whatever their order. A link through another one counts
+only if like names lead along it, or if the files agree as those of two branches do. The dropped paths do not count either, because they come through the same base.
+The record stores which hashes are secondary, so that `dlc/1` does not delete an installed `dlc/2`.
 
-**Tests.** The case, which is expected to fail.
+| Rejected | Why |
+|---|---|
+| A chain of like names for every indirect base | It keeps old files from `1.0` through `beta/1` to `1.2`, and a rollback does not have the names |
+| Ignoring the additional bases | The dropped paths then connect the two, unless their game is installed and has more files |
+
+**Cost.** A secondary link between dissimilar trees fetches the names of the bases. No format version changes. A game whose smallest delta is from `dlc/1` still links the expansions.
+
+**Tests.** The case, `AdditionalBaseOfAGameDoesNotConnectItsExpansions` and `AdditionalBaseConnectsTheBranchesOfOneProduct`.

@@ -9,5 +9,6 @@ together, each with its predecessor as `--base`.
 
 **Fix.** `release` publishes the `bases` record that the publish could not, so [the chain of bases](product-identity.md#the-chain-of-bases) leads from 1.2 to 1.0.
 [fix-of-rotated-embargo-keeps-stale-file.md](fix-of-rotated-embargo-keeps-stale-file.md) has the options, the cost and what remains.
+For versions that an earlier program has released, the fetch [searches the missing names](expansion-of-earlier-publisher-deletes-copied-game.md) by the hashes in the plans.
 
 **Tests.** The case.

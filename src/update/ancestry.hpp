@@ -18,17 +18,27 @@ struct Ancestry {
   ShortHash version_hash{};         ///< See VersionIdentity.
   std::set<ShortHash> base_hashes;  ///< Of the direct and indirect bases.
 
+  /// Those of `base_hashes` that the version reaches only through an additional base of another one. Of
+  /// several bases, the one with the smallest delta is the predecessor, and the others can be any product.
+  std::set<ShortHash> secondary_hashes;
+
   /// False if release 3e2d03f has published the version, or an earlier release has installed or preloaded it.
   bool has_indirect_bases = false;
 
   /// The nearest are first. They end at each base that is not numbered like the version, and are not stored.
   std::vector<NamedBase> named_bases;
 
+  /// Of the nearest base whose name was searched without success. It is not stored.
+  std::optional<size_t> unnamed_base_distance;
+
   [[nodiscard]] bool contains_version(const ShortHash& hash) const {
     return hash == version_hash || base_hashes.contains(hash);
   }
   [[nodiscard]] bool is_direct_relative(const Ancestry& other) const {
     return contains_version(other.version_hash) || other.contains_version(version_hash);
+  }
+  [[nodiscard]] bool is_secondary_relative(const Ancestry& other) const {
+    return secondary_hashes.contains(other.version_hash) || other.secondary_hashes.contains(version_hash);
   }
   [[nodiscard]] bool has_common_version(const Ancestry& other) const;
   [[nodiscard]] const NamedBase* find_named_base(const ShortHash& hash) const;

@@ -149,8 +149,18 @@ class FileOverlap {
 
   /// For two trees with a common base, which can also be the template of numbered expansions.
   [[nodiscard]] bool resembles_branches(bool has_dotted_pattern) const {
-    return has_lineage() || has_most_paths_and_bytes() ||
+    return has_lineage() || resembles_versions(has_dotted_pattern);
+  }
+
+  /// Unlike resembles_branches(), it ignores the dropped paths.
+  [[nodiscard]] bool resembles_versions(bool has_dotted_pattern) const {
+    return has_most_paths_and_bytes() ||
            (has_dotted_pattern && has_changed_program() && has_substantial_bytes());
+  }
+
+  /// Returns whether the version changes no program, and lacks the paths of most bytes of the product.
+  [[nodiscard]] bool abandons_product_paths() const {
+    return !has_changed_program() && installed_.common_bytes < installed_.size_bytes / 2;
   }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.
@@ -252,11 +262,18 @@ bool has_numbered_name(const ProductRecord& record, const ProductRequest& reques
   });
 }
 
+/// Returns the base of the requested version that has the files of `record`, or nullptr.
+const NamedBase* find_installed_base(const ProductRecord& record, const ProductRequest& request) {
+  const std::optional<Ancestry> installed = find_ancestry(record);
+  return installed && request.ancestry ? request.ancestry->find_named_base(installed->version_hash) : nullptr;
+}
+
 /// How `--base` connects an installed version with the requested one.
 enum class BaseLink : uint8_t {
-  kNone,    ///< A chain also ends at a name that was published again, and where too little is recorded.
-  kBranch,  ///< They have a common base that is numbered like the requested version.
-  kDirect,  ///< One is a direct or indirect base of the other.
+  kNone,       ///< A chain also ends at a name that was published again, and where too little is recorded.
+  kBranch,     ///< They have a common base that is numbered like the requested version.
+  kDirect,     ///< One is a direct or indirect base of the other.
+  kSecondary,  ///< Without such a common base; see Ancestry::secondary_hashes.
 };
 
 /// For BaseLink::kBranch, `accepts_base` must hold for the name of the common base.
@@ -265,12 +282,13 @@ BaseLink find_base_link(const ProductRecord& record, const ProductRequest& reque
   const std::optional<Ancestry> installed = find_ancestry(record);
   if (!installed || !request.ancestry) return BaseLink::kNone;
   const Ancestry& version = *request.ancestry;
-  if (version.is_direct_relative(*installed)) return BaseLink::kDirect;
+  const bool is_secondary = version.is_secondary_relative(*installed);
+  if (version.is_direct_relative(*installed) && !is_secondary) return BaseLink::kDirect;
   if (std::ranges::any_of(version.named_bases, [&](const NamedBase& base) {
         return installed->contains_version(base.version_hash) && accepts_base(base.name);
       }))
     return BaseLink::kBranch;
-  return BaseLink::kNone;
+  return is_secondary ? BaseLink::kSecondary : BaseLink::kNone;
 }
 
 /// Returns whether one of `records` has more of the paths that `record` or the version has dropped than the
@@ -334,18 +352,23 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
   const FileOverlap overlap(record, index);
   const bool has_common_pattern = have_common_pattern(version_name, name);
   const bool has_common_suffix = !has_common_pattern && differ_only_in_numbers(version_name, name);
-  const BaseLink link = find_base_link(record, request, [&](const std::string& base_name) {
+  BaseLink link = find_base_link(record, request, [&](const std::string& base_name) {
     return has_common_suffix ? differ_only_in_numbers(version_name, base_name)
                              : are_numbered_alike(version_name, base_name);
   });
+  const bool has_dotted_pattern = has_common_pattern && has_dotted_number(name);
+  if (link == BaseLink::kSecondary) {
+    // The dropped paths are no evidence either, because they have come through the same base.
+    if (!overlap.resembles_versions(has_dotted_pattern)) return false;
+    link = BaseLink::kDirect;
+  }
   // An earlier version cannot have dropped the paths of a later one, so such files are an expansion's.
   const bool is_reversed = (!has_common_pattern || !has_confirmed_name(record, name)) &&
                            has_lower_number(name, version_name) && overlap.has_lineage() &&
                            !overlap.is_product_mostly_retired();
   const bool is_linked =
       link == BaseLink::kDirect ||
-      (link == BaseLink::kBranch &&
-       overlap.resembles_branches(has_common_pattern && has_dotted_number(name))) ||
+      (link == BaseLink::kBranch && overlap.resembles_branches(has_dotted_pattern)) ||
       (!is_reversed && ((overlap.has_lineage() && has_own_dropped_paths(records, record, request, index)) ||
                         (has_common_pattern && overlap.has_common_history(record, index.retired_files))));
   if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());
@@ -449,9 +472,7 @@ std::optional<Ancestry> find_ancestry(const ProductRecord& record) {
 }
 
 std::optional<std::string> find_base_name(const ProductRecord& record, const ProductRequest& request) {
-  const std::optional<Ancestry> installed = find_ancestry(record);
-  const NamedBase* base =
-      installed && request.ancestry ? request.ancestry->find_named_base(installed->version_hash) : nullptr;
+  const NamedBase* base = find_installed_base(record, request);
   return base != nullptr ? std::optional(base->name) : std::nullopt;
 }
 
@@ -496,12 +517,20 @@ bool inherits_confirmations(const ProductRecord& record, const ProductRequest& r
                             const TreeIndex& index) {
   const BaseLink link =
       find_base_link(record, request, [&](const std::string& name) { return record.keys.contains(name); });
-  return !FileOverlap(record, index)
-              .can_be_placeholders(link == BaseLink::kDirect || link == BaseLink::kBranch) ||
+  return !FileOverlap(record, index).can_be_placeholders(link != BaseLink::kNone) ||
          std::ranges::any_of(record.keys, [&](const std::string& key) {
            return has_confirmed_name(record, key) &&
                   (key == request.requested_name || are_numbered_alike(request.version_name, key));
          });
+}
+
+bool splits_merged_record(const ProductRecord& record, const ProductRequest& request,
+                          const TreeIndex& index) {
+  // A release that has the installed beta as its `--base` connects the two series again.
+  const NamedBase* base = find_installed_base(record, request);
+  if (base != nullptr && base->distance == 1 && !are_numbered_alike(request.version_name, base->name))
+    return false;
+  return is_merged_record(record, request) && FileOverlap(record, index).abandons_product_paths();
 }
 
 void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name) {

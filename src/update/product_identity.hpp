@@ -70,6 +70,11 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
 bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
                             const TreeIndex& index);
 
+/// For a version that replaces `record`. Returns whether the names of the record suggest several products,
+/// and the version gives up the paths that have connected them. It then inherits only names numbered like its
+/// own.
+bool splits_merged_record(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index);
+
 /// For a record with some of the `keys` of a version that is installed beside it. It keeps the other
 /// products' names.
 void remove_product_names(ProductRecord& record, const ProductKeys& keys, const std::string& version_name);

@@ -4,6 +4,7 @@
 
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
+#include "tree/ancestor.hpp"
 #include "tree/preload_plan.hpp"
 #include "update/commit_log.hpp"
 #include "update/format1_leftovers.hpp"
@@ -136,25 +137,32 @@ void add_missing_ancestries(FileSystem& file_system, const std::filesystem::path
 }
 
 std::optional<ForeignBase> describe_foreign_base(const Ancestry& ancestry, const std::string& version_name) {
-  if (const NamedBase* base = ancestry.find_foreign_base(version_name))
-    return ForeignBase{base->distance, is_named_as_other_product(version_name, {&base->name, 1})};
+  size_t distance = ancestry.unnamed_base_distance.value_or(SIZE_MAX);
+  if (const NamedBase* base = ancestry.find_foreign_base(version_name)) {
+    return ForeignBase{std::min(distance, base->distance),
+                       is_named_as_other_product(version_name, {&base->name, 1})};
+  }
   // The names end at an unpublished base, whose own base can be a game.
   if (!ancestry.named_bases.empty() && ancestry.named_bases.size() < ancestry.base_hashes.size())
-    return ForeignBase{ancestry.named_bases.back().distance + 1};
-  return std::nullopt;
+    distance = std::min(distance, ancestry.named_bases.back().distance + 1);
+  return distance == SIZE_MAX ? std::nullopt : std::optional(ForeignBase{distance});
 }
 
 /// Adds the keys of `record` to those of the version with `index`, which replaces it.
 void inherit_product_keys(ProductKeys& keys, const ProductRecord& record, const ProductRequest& request,
                           const TreeIndex& index) {
   const bool is_related = inherits_confirmations(record, request, index);
+  const bool is_split = splits_merged_record(record, request, index);
   for (const std::string& key : record.keys) {
     if (!is_confirmation_key(key)) keys.insert(key);
-    if (is_related && has_confirmed_name(record, key)) keys.insert(make_confirmation_key(key, index.files));
+    if (is_related && has_confirmed_name(record, key) &&
+        (!is_split || are_numbered_alike(request.version_name, key)))
+      keys.insert(make_confirmation_key(key, index.files));
   }
   // The name of a base confirms the record of an earlier release.
   if (const std::optional<std::string> name = find_base_name(record, request);
-      name && is_related && (record.keys.contains(*name) || std::ranges::none_of(record.keys, is_name_key)))
+      name && is_related && (!is_split || are_numbered_alike(request.version_name, *name)) &&
+      (record.keys.contains(*name) || std::ranges::none_of(record.keys, is_name_key)))
     keys.insert({*name, make_confirmation_key(*name, index.files)});
 }
 
@@ -221,11 +229,14 @@ std::optional<UnconfirmedRecord> read_unconfirmed_record(FileSystem& file_system
 bool needs_base_names(FileSystem& file_system, const std::filesystem::path& output_path,
                       const ProductRequest& request, const TreeIndex& index) {
   auto records = read_product_records(file_system, output_path).value_or(std::vector<ProductRecord>());
-  if (has_requested_record(records, request, index)) return false;
-  add_missing_ancestries(file_system, output_path, records);
-  if (std::ranges::any_of(
-          records, [&](const ProductRecord& record) { return is_direct_version(record, request, index); }))
-    return false;
+  auto own_record = std::ranges::find_if(
+      records, [&](const ProductRecord& record) { return is_requested_product(record, request, index); });
+  if (own_record == records.end()) {
+    add_missing_ancestries(file_system, output_path, records);
+    own_record = std::ranges::find_if(
+        records, [&](const ProductRecord& record) { return is_direct_version(record, request, index); });
+  }
+  if (own_record != records.end()) return splits_merged_record(*own_record, request, index);
   if (std::ranges::any_of(
           records, [&](const ProductRecord& record) { return depends_on_base_names(record, request); }))
     return true;
@@ -237,6 +248,29 @@ bool needs_base_names(FileSystem& file_system, const std::filesystem::path& outp
            file_system.get_link_status(output_path / path).value_or(std::nullopt).has_value();
   };
   return std::ranges::any_of(index.retired_files.get_entries(), is_unrecorded_file);
+}
+
+size_t compute_base_search_depth(FileSystem& file_system, const std::filesystem::path& output_path,
+                                 const ProductRequest& request, const TreeIndex& index) {
+  auto records = read_product_records(file_system, output_path).value_or(std::vector<ProductRecord>());
+  add_missing_ancestries(file_system, output_path, records);
+  if (find_replaced_product(records, request, index)) return 0;
+  const auto has_like_name = [&](const ProductRecord& record) {
+    return std::ranges::any_of(record.keys, std::bind_front(are_numbered_alike, request.version_name));
+  };
+  if (std::ranges::any_of(records, has_like_name)) return kMaxAncestorCount + 1;
+  std::set<const TreeEntry*> present_entries;
+  size_t depth = 0;
+  for (size_t path_index = 0; path_index < index.get_path_count(); ++path_index) {
+    const TreeEntry& entry = index.get_path_entry(path_index);
+    const auto status = file_system.get_link_status(output_path / entry.get_path());
+    if (status && (!*status || (*status)->is_directory)) continue;
+    present_entries.insert(&entry);
+    depth = std::max<size_t>(depth, entry.retired_version_count);
+  }
+  const auto is_present = [&](const TreeEntry& entry) { return present_entries.contains(&entry); };
+  while (depth > 0 && !drops_much_of_base(index, is_present, {depth})) --depth;
+  return depth;
 }
 
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record) {

@@ -52,6 +52,11 @@ std::optional<UnconfirmedRecord> read_unconfirmed_record(FileSystem& file_system
 bool needs_base_names(FileSystem& file_system, const std::filesystem::path& output_path,
                       const ProductRequest& request, const TreeIndex& index);
 
+/// For bases that no `bases` record names. Returns the largest distance at which one of them can decide which
+/// files the version deletes, or 0.
+size_t compute_base_search_depth(FileSystem& file_system, const std::filesystem::path& output_path,
+                                 const ProductRequest& request, const TreeIndex& index);
+
 /// Returns whether `keys`, from InstalledProducts, are those of a version that replaces `record`.
 bool inherits_product_keys(const ProductKeys& keys, const ProductRecord& record);
 

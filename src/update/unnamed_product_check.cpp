@@ -60,44 +60,11 @@ void UnnamedProductCheck::try_next_candidate() {
   }
   const ContentReference candidate = candidates_.front();
   candidates_.pop_front();
-  index_frame_.reset();
-  remote_->get_rollback().look_up_content(
-      candidate.name, std::bind_front(&UnnamedProductCheck::fetch_footer, this, candidate));
-}
-
-void UnnamedProductCheck::fetch_footer(const ContentReference& candidate,
-                                       const std::shared_ptr<const Manifest>& content) {
-  if (!content || (candidate.content_id && content->content_id != candidate.content_id) ||
-      content->format != ContentFormat::kTree || content->is_embargoed() || content->size_bytes == 0) {
-    // Through a task, because a lookup must not start inside the handler of another.
-    tasks_->run_task(
-        DiskQueue::kScanAndCommit, [] { return Result<>(); },
-        [this](TimePoint /*now*/) { try_next_candidate(); });
-    return;
-  }
-  pack_ = {.content = content, .key = content->get_release_key(), .is_optional = true};
-  raw_pack_ = {.content = content, .is_raw = true, .is_optional = true};
-  const auto read_footer = [this](size_t /*request_index*/, ByteSpan bytes) {
-    if (const auto footer = parse_tree_footer(bytes, pack_.content->size_bytes))
-      index_frame_ = footer->index_frame;
-    return Result<>();
-  };
-  remote_->get_fetcher().fetch_frames({{&raw_pack_, get_footer_range(content->size_bytes)}}, read_footer,
-                                      [this](TimePoint /*now*/) { compare_index(); });
-}
-
-void UnnamedProductCheck::compare_index() {
-  if (!index_frame_) {
+  reader_.fetch_index(candidate, [this](const Pack& /*pack*/, const Bytes& encoded_index) {
+    is_equal_ = encoded_index == installed_index_;
+    has_other_index_ |= !is_equal_ && !encoded_index.empty();
     try_next_candidate();
-    return;
-  }
-  const auto compare = [this](size_t /*request_index*/, ByteSpan bytes) {
-    is_equal_ = std::ranges::equal(bytes, installed_index_);
-    has_other_index_ |= !is_equal_;
-    return Result<>();
-  };
-  remote_->get_fetcher().fetch_frames({{&pack_, *index_frame_}}, compare,
-                                      [this](TimePoint /*now*/) { try_next_candidate(); });
+  });
 }
 
 }  // namespace rankcast

@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "update/product_identity.hpp"
-#include "update/remote_tree.hpp"
+#include "update/version_reader.hpp"
 
 namespace rankcast {
 
@@ -18,7 +18,7 @@ class UnnamedProductCheck {
 
   /// `remote` is the version that the fetch installs.
   UnnamedProductCheck(DiskTasks& tasks, RemoteTree& remote, ResultHandler handler)
-      : tasks_(&tasks), remote_(&remote), handler_(std::move(handler)) {}
+      : tasks_(&tasks), remote_(&remote), reader_(tasks, remote), handler_(std::move(handler)) {}
 
   void check_product(FileSystem& file_system, const std::filesystem::path& output_path,
                      const std::string& channel_name,
@@ -28,19 +28,15 @@ class UnnamedProductCheck {
   void add_channel_targets(FileSystem& file_system, const std::filesystem::path& output_path,
                            const std::vector<std::filesystem::path>& channel_directories);
   void try_next_candidate();
-  void fetch_footer(const ContentReference& candidate, const std::shared_ptr<const Manifest>& content);
-  void compare_index();
 
   DiskTasks* tasks_;
   RemoteTree* remote_;
+  VersionReader reader_;
   ResultHandler handler_;
   ProductRequest request_;
   std::string product_key_;  ///< kUnknownProductKey, or the channel.
   Bytes installed_index_;
   std::deque<ContentReference> candidates_;
-  Pack pack_;
-  Pack raw_pack_;
-  std::optional<ByteRange> index_frame_;
   bool is_equal_ = false;
   bool has_other_index_ = false;
   bool can_refute_channel_ = false;

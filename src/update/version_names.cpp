@@ -59,19 +59,8 @@ std::string remove_numbers(std::string_view name) {
   return words;
 }
 
-}  // namespace
-
-std::string make_name_pattern(std::string_view name) {
-  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
-    const size_t offset = prefix.rfind('/') + 1;
-    if (const std::optional<size_t> number_offset = find_version_number(prefix.substr(offset)))
-      return fmt::format("{}*{}", name.substr(0, offset + *number_offset), name.substr(prefix.size()));
-  }
-  return std::string(name);
-}
-
-std::vector<std::string> list_preceding_names(const std::string& name) {
-  const std::string pattern = make_name_pattern(name);
+/// Lowers each field of the part of `name` that `pattern` replaces.
+std::vector<std::string> list_lower_names(const std::string& name, const std::string& pattern) {
   if (pattern == name) return {};
   const size_t begin = std::ranges::mismatch(name, pattern).in1 - name.begin();
   const size_t end = std::min(name.find('/', begin), name.size());
@@ -95,6 +84,37 @@ std::vector<std::string> list_preceding_names(const std::string& name) {
       add_name(1, fmt::format(".{}{}", digit, suffix.substr(2)));
     field_end = first;
   }
+  return names;
+}
+
+}  // namespace
+
+std::string make_name_pattern(std::string_view name) {
+  for (std::string_view prefix = name; !prefix.empty(); prefix = get_parent_path(prefix)) {
+    const size_t offset = prefix.rfind('/') + 1;
+    if (const std::optional<size_t> number_offset = find_version_number(prefix.substr(offset)))
+      return fmt::format("{}*{}", name.substr(0, offset + *number_offset), name.substr(prefix.size()));
+  }
+  return std::string(name);
+}
+
+std::vector<std::string> list_preceding_names(const std::string& name) {
+  return list_lower_names(name, make_name_pattern(name));
+}
+
+std::vector<std::string> list_likely_base_names(const std::string& name) {
+  const std::string loose_pattern = make_loose_name_pattern(name);
+  if (loose_pattern == name) return list_preceding_names(name);
+  const size_t begin = std::ranges::mismatch(name, loose_pattern).in1 - name.begin();
+  const size_t end = std::min(name.find('/', begin), name.size());
+  std::vector<std::string> names = list_lower_names(name, loose_pattern);
+  const size_t separator_offset = std::string_view(name).substr(0, end).find_last_of(".-_+");
+  if (separator_offset == std::string_view::npos || separator_offset < begin) return names;
+  std::string shorter_name = name.substr(0, separator_offset) + name.substr(end);
+  // A suffix such as "-rc1" can also follow a version that has none.
+  if (!have_common_pattern(name, shorter_name))
+    std::ranges::move(list_lower_names(shorter_name, loose_pattern), std::back_inserter(names));
+  names.insert(names.begin() + (names.empty() ? 0 : 1), std::move(shorter_name));
   return names;
 }
 

@@ -24,7 +24,8 @@ class ProductIdentityTest : public TreeFixture {
       const BaseVersion fetched = fetch_base(base);
       waypoints.push_back({fetched.get_pack(), fetched.footer.index_frame, identify_version(fetched.index)});
     }
-    if (bases.empty()) return manifest;
+    contents.records[manifest->name] = std::make_shared<NameRecord>(NameRecord{.change = *manifest});
+    if (bases.empty() || !publishes_bases_record) return manifest;
     const Version record =
         publish_content(encode_frame(encode_waypoints(waypoints), 1, {}), ContentFormat::kFile);
     contents.records[locate_bases_record({manifest}).name] = contents.records.at(record->name);
@@ -64,6 +65,8 @@ class ProductIdentityTest : public TreeFixture {
       EXPECT_FALSE(disk.get_status("/games/output.rankcast/displaced").value());
     }
   }
+
+  bool publishes_bases_record = true;  ///< Release 3e2d03f has published none.
 };
 
 TEST_F(ProductIdentityTest, NumberedExpansionsKeepTheirFiles) {
@@ -291,6 +294,101 @@ TEST_F(ProductIdentityTest, LaterVersionOfAnExpansionKeepsTheGameInAnOutputWitho
   expect_installation(version, make_directory_snapshot(second));
 }
 
+TEST_F(ProductIdentityTest, PrecedingNamesReplaceAMissingBasesRecord) {
+  publishes_bases_record = false;
+  const auto make_tree = [](int number) {
+    return Snapshot{{"game", make_program(std::to_string(number))},
+                    {fmt::format("{}.pak", number), make_pak(number)}};
+  };
+  const Version game = publish_product("/game/build-1", make_tree(1));
+  const Version update = publish_product("/game/build-3", make_tree(3),
+                                         {publish_product("/game/build-2", make_tree(2), {game})});
+  write_snapshot(disk, make_directory_snapshot(make_tree(1)));
+  expect_installation(update, make_directory_snapshot(make_tree(3)));
+
+  const Version expansion = publish_product("/moon/1", make_tree(4), {game});
+  for (const auto& [version, number] :
+       {std::pair(expansion, 4), std::pair(publish_product("/moon/2", make_tree(5), {expansion}), 5)}) {
+    remove_output();
+    write_snapshot(disk, make_directory_snapshot(make_tree(1)));
+    Snapshot both = make_tree(number);
+    both.merge(make_tree(1));
+    expect_installation(version, make_directory_snapshot(both));
+  }
+}
+
+TEST_F(ProductIdentityTest, AdditionalBaseOfAGameDoesNotConnectItsExpansions) {
+  const auto make_game = [](const char* text) {
+    return Snapshot{{"game", make_program(text)}, {"world.pak", make_pak(1)}};
+  };
+  const Snapshot moon{{"moon.pak", make_pak(2)}};
+  const Snapshot mars{{"mars.pak", make_pak(3)}};
+  const Snapshot both{*moon.begin(), *mars.begin()};
+  const Version game = publish_product("/game/1", make_game("1"));
+  const Version first = publish_product("/dlc/1", moon, {game});
+  for (const std::vector<Version>& bases : {std::vector{game, first}, std::vector{first, game}}) {
+    const Version second =
+        publish_product("/dlc/2", mars, {publish_product("/game/2", make_game("2"), bases)});
+    for (const auto& [installed, requested] : {std::pair(first, second), std::pair(second, first)}) {
+      remove_output();
+      ASSERT_TRUE(install_version(installed));
+      expect_installation(requested, make_directory_snapshot(both));
+    }
+  }
+}
+
+TEST_F(ProductIdentityTest, AdditionalBaseConnectsTheBranchesOfOneProduct) {
+  const auto make_tree = [](int number) {
+    return Snapshot{{fmt::format("{}.pak", number), make_pak(number)}};
+  };
+  const Version root = publish_product("/game/1", make_tree(1));
+  const Version hotfix = publish_product("/game/2", make_tree(2), {root});
+  const Version merged =
+      publish_product("/game/4", make_tree(3), {publish_product("/game/3", make_tree(3), {root}), hotfix});
+  expect_same_product(hotfix, make_tree(2), publish_product("/game/5", make_tree(5), {merged}), make_tree(5));
+}
+
+TEST_F(ProductIdentityTest, PacksWithOnceEqualPathsSeparateInEitherOrder) {
+  const auto make_pack = [](std::string_view prefix, uint64_t seed) {
+    Snapshot files{{"uninstall.exe", make_text("a")}};
+    for (uint64_t index = 0; index < 4; ++index)
+      files[fmt::format("{}{}.pak", prefix, index)] = make_pak(10 * seed + index);
+    return files;
+  };
+  const Version english = publish_product("/en/1", make_pack("voice", 1));
+  const Version german = publish_product("/de/1", make_pack("voice", 2), {english});
+  const std::array first_versions{english, german};
+  const std::array second_versions{publish_product("/en/2", make_pack("en", 3), {english}),
+                                   publish_product("/de/2", make_pack("de", 4), {german})};
+  const auto install_by_channel = [&](const Version& version) {
+    channel_name = fmt::format("{}/stable", get_parent_path(version->name));
+    return install_version(version);
+  };
+  Snapshot both = make_pack("en", 3);
+  both.merge(make_pack("de", 4));
+  for (const auto& [first_index, second_index] :
+       {std::pair(0, 0), std::pair(0, 1), std::pair(1, 0), std::pair(1, 1)}) {
+    remove_output();
+    for (const Version& version : {first_versions.at(first_index), first_versions.at(1 - first_index),
+                                   second_versions.at(second_index), second_versions.at(1 - second_index)})
+      ASSERT_TRUE(install_by_channel(version));
+    expect_installation(second_versions.at(1 - second_index), make_directory_snapshot(both));
+  }
+}
+
+TEST_F(ProductIdentityTest, PromotedBetaKeepsBothChannelsOfADataProduct) {
+  std::vector<Version> bases;
+  for (int number = 0; number < 4; ++number) {
+    Snapshot files;
+    for (int index = 0; index < 4; ++index)
+      files[fmt::format("{}-{}.pak", std::max(number, 1), index)] = make_pak(10 * number + index);
+    const std::string directory = number % 2 == 0 ? "/live" : "/test";
+    channel_name = directory + "/latest";
+    bases = {publish_product(fmt::format("{}/1.{}", directory, number), files, bases)};
+    expect_installation(bases.front(), make_directory_snapshot(files));
+  }
+}
+
 TEST_F(ProductIdentityTest, ExpansionThatAddsNoPathKeepsTheGame) {
   Snapshot textures;
   for (uint64_t index = 0; index < 4; ++index) textures[fmt::format("{}.dds", index)] = make_pak(index);
@@ -395,7 +493,7 @@ TEST_F(ProductIdentityTest, VersionsWithUnrelatedNamesShareTheProgramAndMostPath
 
 TEST(ProductKeyTest, AncestryHoldsOnlyForItsFiles) {
   TreeIndex index;
-  const Ancestry ancestry{{1}, {{2}, {3}}, true};
+  const Ancestry ancestry{{1}, {{2}, {3}}, {{3}}, true};
   ProductRecord record = make_product_record({"/game/1", make_ancestry_key(ancestry, index.files)}, index);
   EXPECT_EQ(format_ancestry(find_ancestry(record).value_or(Ancestry())), format_ancestry(ancestry));
   record.files.add_entry({"new.pak", EntryType::kFile, 0, 1});
@@ -410,6 +508,13 @@ TEST(ProductKeyTest, PrecedingNamesLowerEachFieldOfTheVersionNumber) {
   EXPECT_THAT(list_preceding_names("/440/2.0"), testing::IsSupersetOf({"/440/1.0", "/440/1.9", "/440/1.1"}));
   EXPECT_EQ(list_preceding_names("/game/2027-01-08").front(), "/game/2027-01-07");
   EXPECT_THAT(list_preceding_names("/game/moon"), testing::IsEmpty());
+}
+
+TEST(ProductKeyTest, LikelyBaseNamesIncludeThoseThatAreNumberedAlike) {
+  EXPECT_EQ(list_likely_base_names("/game/build-8/linux").front(), "/game/build-7/linux");
+  EXPECT_THAT(list_likely_base_names("/game/2.1-hotfix"), testing::IsSupersetOf({"/game/2.1", "/game/2.0"}));
+  EXPECT_THAT(list_likely_base_names("/game/v2.0.1"), testing::IsSupersetOf({"/game/v2.0.0", "/game/v2.0"}));
+  EXPECT_THAT(list_likely_base_names("/game/moon"), testing::IsEmpty());
 }
 
 TEST(ProductKeyTest, OnlyTheLastVersionNumberIsReplaced) {
