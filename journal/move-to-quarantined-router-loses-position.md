@@ -17,9 +17,7 @@ Reservations now stay until the verification if a quarantined hop has supplied s
 1 of 800 timings still times out, which is too few failures to prove a lower rate. In that trace, a route change made a router cancel and repeat its expedited Interest twice,
 and its parent served another stalled console in between. We left that open.
 
-A later sweep had 1 timeout in 600 timings, with another cause. After an origin's power loss at 7.5 s, the intact router verified nothing for 4.7 s. The expedited generation had kept its priority at
-each router, but its origin answers in order, and four generations of another console preceded it on a link of one generation per second. It arrived 0.3 s after the timeout of 12 s.
-An origin could send expedited slices first. We did not build that, because an absolute priority has starved consoles before ([shared addresses](shared-address-starves-behind-saturated-uplink.md)).
+A later sweep had 1 timeout in 600 timings, with [another cause](ordered-origin-answers-time-out-expedited-miss.md).
 
 ## Cost
 
@@ -27,4 +25,4 @@ One slice per moved request.
 
 ## Test
 
-`ConsumerTest.EachMoveToAQuarantinedFaceLeavesAReservation`. The case `ordered_origin_answers_time_out_expedited_miss` runs the 600 timings, and is expected to fail.
+`ConsumerTest.EachMoveToAQuarantinedFaceLeavesAReservation`.

@@ -117,13 +117,19 @@ void InterestSender::assign_urgent_demand(TimePoint now, GenerationFetch& fetch)
   if (hops.size() > 1)
     std::erase_if(hops, [&](const NextHop* hop) { return hop->face_id == fetch.moved_from; });
   if (fetch.failure_count > 0) hops = {select_single_hop(fetch, hops)};
+  // Each urgent generation would reopen the window for the next, while the expedited one never arrives.
+  const bool is_behind_expedited_request =
+      !fetch.is_expedited && is_bulk_demand(fetch) &&
+      std::ranges::any_of(hops, [](const NextHop* hop) { return hop->expedited_slices > 0; });
   fetch.moved_from.reset();
   fetch.move_target.reset();
   // One repetition identifies a corrupting neighbor. A series of urgent ones would delay small objects.
   const bool is_backlog = fetch.failure_count > 0 && strategy_->has_competing_requesters() &&
                           !fetch.content->is_small() &&
                           hops.front()->urgent_slices >= sum_counts(fetch.full_ranks);
-  send_interests(now, fetch, hops, is_backlog ? RequestPriority::kNormal : RequestPriority::kUrgent);
+  send_interests(
+      now, fetch, hops,
+      is_backlog || is_behind_expedited_request ? RequestPriority::kNormal : RequestPriority::kUrgent);
 }
 
 std::optional<Nack> InterestSender::find_common_rejection(TimePoint now, const GenerationFetch& fetch) {
@@ -147,10 +153,14 @@ bool InterestSender::must_wait_for_window(const GenerationFetch& fetch, HopSpan 
     return hop->has_open_window() &&
            (hop->face_id != fetch.moved_from || tables_->hops.is_next_hop(content, hop->face_id));
   };
-  return strategy_->has_competing_requesters() && !content.is_small() &&
-         !content.layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 && !fetch.move_target &&
-         sum_counts(fetch.get_unassigned_counts()) >= kStripeCount && std::ranges::none_of(hops, has_room) &&
+  return is_bulk_demand(fetch) && std::ranges::none_of(hops, has_room) &&
          strategy_->needs_window(content, hops);
+}
+
+bool InterestSender::is_bulk_demand(const GenerationFetch& fetch) const {
+  return strategy_->has_competing_requesters() && !fetch.content->is_small() &&
+         !fetch.content->layout.is_hash_page(fetch.key.index) && fetch.failure_count == 0 &&
+         !fetch.move_target && sum_counts(fetch.get_unassigned_counts()) >= kStripeCount;
 }
 
 bool InterestSender::send_duplicate(TimePoint now, const Duplicate& duplicate) {

@@ -46,6 +46,10 @@ class InterestSender {
   std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);
   [[nodiscard]] bool is_memory_full() const;
   bool must_wait_for_window(const GenerationFetch& fetch, HopSpan hops);
+
+  /// Returns whether a router's unassigned demand is more than a repair, and has no reason of its own to go
+  /// first.
+  [[nodiscard]] bool is_bulk_demand(const GenerationFetch& fetch) const;
   bool needs_verified_source(TimePoint now, const GenerationFetch& fetch, const NextHop& hop);
 
   ConsumerTables* tables_;
