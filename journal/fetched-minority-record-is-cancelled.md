@@ -13,7 +13,7 @@ Case: `fetched_minority_record_is_cancelled`. [abandoned-votes.md](abandoned-vot
 | **Another origin stores the record first** | Built |
 
 **Fix.** If the holders are a minority, the Commit goes to the other origins, and to the holders once one of those has stored it. A cancellation then needs three lost disks, which is a majority of up to five origins.
-With six or more, three specific disks are still enough.
+With six or more, [three specific disks are still enough](three-lost-disks-of-seven-cancel-fetched-name.md).
 
 **Cost.** One round trip and one disk write for a publish that has fewer holders than a majority at its vote.
 

@@ -20,6 +20,8 @@ Replacing the slow connection from the client was the other option. A client can
 | A first attempt, which never acted: the gain is 0 before the first ACK, and that counted as a loss-free end of the start-up | 5, 6 | 3.57, 2.82 |
 | The fix | 0, 0, 0 | 1.58, 1.93, 1.80 |
 
+Larger samples show that [about 1 in 100 fetches](few-tcp-fetches-exceed-factor-two-under-loss.md) still exceeds the factor.
+
 ## Cost
 
 A policer or a very short queue looks like random loss, and gets up to three more start-ups per connection. Each sample takes three system calls, until the decision is final.

@@ -25,7 +25,7 @@ def list_requirements(path):
     variables = set(re.findall(r"RANKCAST_[0-9A-F]{7}\b", source))
     if "wine_client" in source:
         variables.add("RANKCAST_WINDOWS_CASES")
-    if path.parent.name == "transfers":
+    if path.parent.name == "transfers" and "run_simulations" not in source:
         variables.add("RANKCAST_REAL_TIME_CASES")
     return variables
 
