@@ -21,6 +21,12 @@ tl::unexpected<Error> make_removal_error() {
                     "the upload was removed by an unpublish, a purge or a disk error");
 }
 
+/// A record that only repeats the current one, or the absence of one, does not change the result.
+uint64_t get_change_timestamp(const RecordSet& records) {
+  const RecordPointer record = records.find_current_record();
+  return record ? std::visit([](const auto& change) { return change.timestamp; }, record->change) : 0;
+}
+
 }  // namespace
 
 void send_store_result(FaceTable& faces, FaceId face_id, const StoreId& store_id, const Result<>& result) {
@@ -65,7 +71,7 @@ TimePoint UploadService::poll(TimePoint now) {
   for (auto session = sessions_.begin(); session != sessions_.end();) {
     if (const std::optional<Result<>> result = poll_session(now, session->first, session->second)) {
       send_store_result(*faces_, session->first, store_->get_id(), *result);
-      session = sessions_.erase(session);
+      end_session((session++)->first);
     } else {
       deadline = std::min({deadline, session->second.next_report_time,
                            verify_reused_data(now, session->first, session->second)});
@@ -108,6 +114,29 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
   return Result<>{};
 }
 
+void UploadService::end_session(FaceId face_id) {
+  const auto node = sessions_.extract(face_id);
+  if (node.empty() || !is_upload_superseded(node.mapped())) return;
+  const Manifest& manifest = *node.mapped().manifest;
+  std::vector<Inventory::Removal> removals = inventory_->plan_upload_removals(manifest.name);
+  std::erase_if(removals,
+                [&](const auto& other) { return other.manifest->content_id != manifest.content_id; });
+  for (const Inventory::Removal& removal : removals) {
+    // An upload under a longer name stays, and so do the files that it shares.
+    if (removal.manifest->name == manifest.name)
+      inventory_->apply_removals({{removal.manifest, removal.includes_content && removals.size() == 1}});
+  }
+}
+
+bool UploadService::is_upload_superseded(const Session& session) const {
+  if (!session.is_admitted || session.is_committed) return false;
+  const RecordSet& records = catalog_->get_records(session.manifest->name);
+  const RecordPointer record = records.find_current_record();
+  return record && get_change_timestamp(records) != session.change_timestamp &&
+         !records.find_manifest(get_reference(*session.manifest)) &&
+         options_->trust_store.is_key_trusted(record->get_ordering_key(), record->get_name());
+}
+
 bool UploadService::may_lack_reused_data(const Session& session) const {
   return session.manifest->format == ContentFormat::kTree && !session.is_alias &&
          (!catalog_->find_log(options_->faces.node_id)->checkpoint.is_origin_current ||
@@ -121,6 +150,7 @@ void UploadService::admit_session(FaceId face_id, Session& session) {
       records.is_published() && !records.find_manifest(get_reference(*session.manifest));
   if (session.is_abandoned || has_conflict) return;
   session.is_admitted = true;
+  session.change_timestamp = get_change_timestamp(records);
   if (session.is_alias) {
     inventory_->add_alias(session.manifest);
     const size_t group = sessions_.size() % kTransferGroupCount;

@@ -28,7 +28,7 @@ class UploadService {
   /// The caller sends an error to the publisher.
   Result<> handle_offer(TimePoint now, FaceId face_id, const PublishOffer& offer);
   Result<> handle_deposit(FaceId face_id, const KeyDeposit& deposit);
-  void handle_face_down(FaceId face_id) { sessions_.erase(face_id); }
+  void handle_face_down(FaceId face_id) { end_session(face_id); }
 
   /// Call it between TransferManager::collect_results() and TransferManager::poll().
   TimePoint poll(TimePoint now);
@@ -47,6 +47,7 @@ class UploadService {
     std::weak_ptr<const Inventory::Entry> entry;
     TimePoint last_response_time;
     TimePoint next_report_time;
+    uint64_t change_timestamp = 0;  ///< Of the name's current record at the admission.
     bool is_alias = false;
     bool is_admitted = false;
     bool has_sent_receipt = false;
@@ -56,6 +57,10 @@ class UploadService {
 
   /// Returns the result of a session that has ended.
   std::optional<Result<>> poll_session(TimePoint now, FaceId face_id, Session& session);
+
+  /// Also removes the upload if only the session has protected it from a change of its name.
+  void end_session(FaceId face_id);
+  [[nodiscard]] bool is_upload_superseded(const Session& session) const;
 
   /// A store that was restored during the command has lost reused data that it had confirmed.
   [[nodiscard]] bool may_lack_reused_data(const Session& session) const;

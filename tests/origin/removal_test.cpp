@@ -223,6 +223,64 @@ TEST_F(RemovalTest, PurgeRemovesOnlyAbandonedUploadsUnderItsPrefix) {
   EXPECT_TRUE(cluster.serves_content({0}, content));
 }
 
+/// A publisher has uploaded `upload` as kName, and waits before its vote.
+class SupersededUploadTest : public testing::Test {
+ protected:
+  static constexpr const char* kName = "/upload";
+
+  void SetUp() override {
+    publisher.options.defers_vote = true;
+    ++publisher.options.timestamp;
+    cluster.start_publisher(publisher);
+    ASSERT_TRUE(cluster.wait_until([this] { return publisher.node->is_vote_deferred(); }));
+  }
+
+  void disconnect_publisher() {
+    cluster.get_network().set_packet_filter(
+        [host = publisher.host](const SentPacket& packet) { return packet.source != host; });
+  }
+
+  size_t count_remaining_copies() {
+    cluster.get_network().run_for(1min);
+    return std::ranges::count_if(OriginIndexes{0, 1, 2}, [this](size_t index) {
+      return cluster.get_stored_bytes(index) >= upload.size() / 2;
+    });
+  }
+
+  OriginCluster cluster{3};
+  Bytes upload = make_content(600'000);
+  TestPublisher& publisher = cluster.add_publisher(upload, {0, 1}, kName);
+};
+
+TEST_F(SupersededUploadTest, UnpublishErasesContentThatAKilledPublishStillReserves) {
+  disconnect_publisher();
+  ASSERT_THAT(cluster.publish_content(upload, {0, 1}, kName), is_success());
+  ASSERT_THAT(cluster.unpublish_name({kName}, {0, 1}), is_success());
+  EXPECT_EQ(count_remaining_copies(), 0);
+}
+
+TEST_F(SupersededUploadTest, UnpublishErasesTheUploadOfAPublishThatIsKilledLater) {
+  EXPECT_THAT(cluster.unpublish_name({kName}, {0, 1}), has_error(ErrorCode::kNotFound, "not published"));
+  EXPECT_EQ(count_remaining_copies(), 2);
+  disconnect_publisher();
+  EXPECT_EQ(count_remaining_copies(), 0);
+}
+
+TEST_F(SupersededUploadTest, OtherNameKeepsTheContent) {
+  ASSERT_THAT(cluster.publish_content(upload, {0, 1}, "/upload/other"), is_success());
+  ASSERT_THAT(cluster.publish_content(Bytes(5), {0, 1}, kName), is_success());
+  disconnect_publisher();
+  EXPECT_EQ(count_remaining_copies(), 3);
+  EXPECT_EQ(cluster.purge_uploads(0).value().upload_count, 0);
+  EXPECT_TRUE(cluster.serves_content({0}, upload, "/upload/other"));
+}
+
+TEST_F(SupersededUploadTest, UploadCanBeResumedAfterARecordThatChangesNothing) {
+  ASSERT_THAT(cluster.change_name(make_fence_request(kName, kTestPrivateKey), {0}), is_success());
+  disconnect_publisher();
+  EXPECT_EQ(count_remaining_copies(), 2);
+}
+
 TEST_F(RemovalTest, PurgeRemovesFilesWithoutARecordUnlessARecordIsUnreadable) {
   ASSERT_TRUE(cluster.get_origin(0).disk.write_file(get_payload_path(kStoreDirectory, {}), Bytes(9)));
   EXPECT_EQ(cluster.purge_uploads(0).value().size_bytes, 9);
