@@ -3,11 +3,11 @@ import dataclasses
 import json
 import os
 import re
-import subprocess
 from pathlib import Path
 
 import pytest
 
+from cases.lib.wine_prefix import WinePrefix
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command, wait_until
 from harness.network import repeat_option
 from test_installation import SAVE, publish_files, read_files
@@ -52,20 +52,10 @@ class Target:
 @pytest.fixture(scope="module")
 def wine_prefix(tmp_path_factory):
     """Returns the start of a command that runs a program in a private Wine installation."""
-    directory = tmp_path_factory.mktemp("wine")
-    # Without the overrides, Wine would offer to download a .NET run time and a browser engine.
-    environment = ["env", "--unset=DISPLAY", f"WINEPREFIX={directory}", "WINEDEBUG=-all", "LC_ALL=C.UTF-8",
-                   "WINEDLLOVERRIDES=mscoree,mshtml,winemenubuilder.exe="]
-    # The background processes must not inherit a pipe.
-    options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, "timeout": 600}
-    subprocess.run([*environment, "wineserver", "--persistent"], check=True, **options)
-    try:
-        subprocess.run([*environment, "wine", "wineboot", "--init"], check=True, **options)
-        yield [*environment, "wine"]
-    finally:
-        for option in ("--kill", "--wait"):
-            subprocess.run([*environment, "wineserver", option], **options)
-        run_command("rm", "-r", directory)
+    prefix = WinePrefix(tmp_path_factory.mktemp("wine") / "prefix")
+    prefix.create()
+    yield prefix.command_prefix
+    prefix.remove()
 
 
 @pytest.fixture(params=TARGET_NAMES)

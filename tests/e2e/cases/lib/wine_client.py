@@ -7,6 +7,7 @@ from pathlib import Path
 
 from client_library import get_build_directory
 from harness import TRUST_ARGUMENTS, Command, require_condition
+from wine_prefix import WinePrefix
 
 
 class WindowsClient:
@@ -17,28 +18,12 @@ class WindowsClient:
         require_condition(
             (self.directory / "bin/rankcast.exe").exists(), "run scripts/cross-build windows-x86_64"
         )
-        self.environment = {
-            **os.environ,
-            "WINEPREFIX": os.path.abspath("wine"),
-            "WINEDEBUG": "-all",
-            "LC_ALL": "C.UTF-8",
-            "WINEDLLOVERRIDES": "mscoree,mshtml,winemenubuilder.exe=",
-        }
-        self.environment.pop("DISPLAY", None)
-        Path("wine").mkdir()
-        for command in (["wineserver", "--persistent"], ["wine", "wineboot", "--init"]):
-            subprocess.run(
-                command,
-                env=self.environment,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-                check=True,
-            )
+        self.prefix = WinePrefix("wine")
+        self.prefix.create()
 
     def start_program(self, program, *arguments, **options):
         return subprocess.Popen(
-            ["wine", program, *map(str, arguments)],
-            env=self.environment,
+            [*self.prefix.command_prefix, program, *map(str, arguments)],
             text=True,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
