@@ -218,9 +218,25 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (std::exchange(queried_origin_ids_, origin_ids) == origin_ids || origin_ids.empty() ||
         catalog_.list_records_missing_from(origin_ids).empty())
       return;
-    barrier_.start_read(
-        now, "",
-        [](TimePoint /*now*/, std::span<const OriginReport> /*reports*/, bool is_last) { return is_last; });
+    barrier_.start_read(now, "",
+                        [this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+                          if (is_last) drop_orphaned_records(reports);
+                          return is_last;
+                        });
+  }
+
+  /// A router without a neighboring origin cannot return a lost record, and no origin would ever confirm it.
+  void drop_orphaned_records(std::span<const OriginReport> reports) {
+    std::vector<NodeId> origin_ids;
+    for (const OriginReport& report : reports) {
+      if (report.status.state == VoterState::kCurrent) origin_ids.push_back(report.origin_id);
+    }
+    const auto is_origin = [](const auto& item) { return item.second.role == Role::kOrigin; };
+    if (origin_ids.size() < get_origin_count(reports) ||
+        std::ranges::any_of(neighbors_.get_neighbors(), is_origin))
+      return;
+    catalog_.drop_records_missing_from(origin_ids);
+    schedule_poll();
   }
 
   [[nodiscard]] bool is_catalog_current() const {

@@ -384,6 +384,18 @@ std::vector<NodeId> Catalog::find_holders(const Manifest& manifest) const {
   return holders;
 }
 
+bool Catalog::is_lost_delta(const Manifest& manifest) const {
+  if (manifest.is_alias() || !parse_alias_owner(manifest.name)) return false;
+  std::set<NodeId> origin_ids;
+  for (const auto& [origin_id, entry] : get_name(manifest.name).entries) {
+    if (entry.ballot || voters_.is_retired(origin_id) || !entry.record->has_content(manifest.content_id))
+      continue;
+    if (entry.state != HoldingState::kAbsent) return false;
+    origin_ids.insert(origin_id);
+  }
+  return voters_.is_majority(origin_ids);
+}
+
 const std::string* Catalog::find_next_name(const std::string& name_prefix,
                                            const std::string& after_name) const {
   // Names such as "/a-b" sort between "/a" and "/a/b", so the prefix and its descendants are two ranges.
@@ -466,10 +478,32 @@ void Catalog::drop_lost_record(NameMap::iterator name) {
   }
   if (std::ranges::none_of(logged_records.get_records(), follows_loss)) return;
   if (!logged_records.has_replaced_lost_record(*current)) dropped_records_.push_back(current);
+  replace_records(name, logged_records);
+}
+
+void Catalog::drop_records_missing_from(std::span<const NodeId> origin_ids) {
+  for (const RecordPointer& record : list_records_missing_from(origin_ids)) {
+    const auto name = names_.find(record->get_name());
+    RecordSet logged_records;
+    for (const auto& [origin_id, entry] : name->second.entries) {
+      if (!entry.ballot && std::ranges::count(origin_ids, origin_id) > 0)
+        logged_records.add_record(entry.record);
+    }
+    // A release cannot be undone.
+    const auto logged = logged_records.find_manifest(record->get_reference());
+    const bool is_release = logged && logged->is_embargoed() && record->get_manifest() != nullptr &&
+                            !record->get_manifest()->is_embargoed();
+    if (get_epoch(record->sequence_number) < restore_epoch_ && logged_records.find_current_record() &&
+        !is_release)
+      replace_records(name, logged_records);
+  }
+}
+
+void Catalog::replace_records(NameMap::iterator name, const RecordSet& records) {
   note_change(name);
   remove_from_indexes(name);
   name->second.records = {};
-  add_record(name, logged_records.find_current_record());
+  for (const RecordPointer& record : records.get_records()) add_record(name, record);
   ++revision_;
 }
 

@@ -125,6 +125,10 @@ class Catalog {
   [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
       std::span<const NodeId> origin_ids) const;
 
+  /// Replaces each of those records that precedes the last restore, except a release, by the records of these
+  /// logs, if any.
+  void drop_records_missing_from(std::span<const NodeId> origin_ids);
+
   /// Returns the version at which the log of `origin_id` has a record with the name's current sequence
   /// number.
   [[nodiscard]] std::optional<uint64_t> find_record_version(NodeId origin_id, std::string_view name) const;
@@ -159,6 +163,11 @@ class Catalog {
 
   /// Returns the origins that hold the content of `manifest` intact, under its name.
   [[nodiscard]] std::vector<NodeId> find_holders(const Manifest& manifest) const;
+
+  /// Returns whether `manifest` is a rollback delta or a waypoint record that a majority of the origins
+  /// lacks, and no other is known to have. No version needs one. A router can return its record after a
+  /// restore.
+  [[nodiscard]] bool is_lost_delta(const Manifest& manifest) const;
 
   /// Returns the first name under `name_prefix` that follows `after_name` and has any entry, or nullptr.
   [[nodiscard]] const std::string* find_next_name(const std::string& name_prefix,
@@ -212,6 +221,7 @@ class Catalog {
 
   /// Forgets a record that only unreachable origins have, if the others have one that follows its loss.
   void drop_lost_record(NameMap::iterator name);
+  void replace_records(NameMap::iterator name, const RecordSet& records);
   void remove_from_indexes(NameMap::iterator name);
 
   static bool has_untrusted_entry(const NameState& name);

@@ -180,13 +180,10 @@ std::vector<Inventory::Removal> Inventory::plan_upload_removals(const std::strin
 }
 
 void Inventory::remove_orphaned_contents() {
-  std::set<ContentId> content_ids = contents_with_files_;
+  std::set<ContentId> content_ids = list_contents_without_votes();
   std::erase_if(content_ids, std::bind_front(&Inventory::has_entry, this));
   const Catalog& catalog = routing_->get_catalog();
   for (const std::string& name : catalog.list_names()) {
-    const std::optional<Vote> vote = catalog.find_pending_vote(name);
-    if (vote && vote->proposal.get_manifest() != nullptr)
-      content_ids.erase(vote->proposal.get_manifest()->content_id);
     for (const auto& manifest : catalog.get_records(name).list_manifests())
       content_ids.erase(manifest->content_id);
   }
@@ -197,6 +194,21 @@ void Inventory::remove_orphaned_contents() {
     removals.push_back({std::make_shared<const Manifest>(Manifest{.content_id = content_id}), true});
   }
   if (!removals.empty()) apply_removals(removals);
+}
+
+std::set<ContentId> Inventory::list_contents_without_votes() const {
+  std::set<ContentId> content_ids = contents_with_files_;
+  const Catalog& catalog = routing_->get_catalog();
+  for (const std::string& name : catalog.list_names()) {
+    const std::optional<Vote> vote = catalog.find_pending_vote(name);
+    if (vote && vote->proposal.get_manifest() != nullptr)
+      content_ids.erase(vote->proposal.get_manifest()->content_id);
+  }
+  return content_ids;
+}
+
+void Inventory::erase_orphaned_generations() {
+  for (const ContentId& content_id : list_contents_without_votes()) erase_unused_generations(content_id);
 }
 
 std::vector<Inventory::Removal> Inventory::plan_removals(const std::vector<Entry*>& entries) const {

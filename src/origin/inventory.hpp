@@ -76,6 +76,9 @@ class Inventory {
   /// Deletes the content files that neither an entry nor an unfinished vote names.
   void remove_orphaned_contents();
 
+  /// Deallocates the generations that neither an entry nor an unfinished vote names.
+  void erase_orphaned_generations();
+
   /// Reads all records from disk, and writes the lost or corrupt ones again.
   void repair_records() { writer_->repair_records(); }
 
@@ -139,6 +142,8 @@ class Inventory {
   /// Returns the uncommitted aliases whose generations no other entry keeps after the removal.
   [[nodiscard]] std::vector<Entry*> list_unsupported_aliases(
       const std::vector<Entry*>& removed_entries) const;
+
+  [[nodiscard]] std::set<ContentId> list_contents_without_votes() const;
 
   /// Deallocates the generations that no entry of the content has.
   void erase_unused_generations(const ContentId& content_id);

@@ -44,6 +44,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   }
   durable_round_ = record_.max_round;
   is_new_store_ &= record_.max_round == 0;
+  const bool is_copy = record_.fingerprint != fingerprint_ && record_.max_round > 0;
   if (record_.fingerprint && (record_.fingerprint != fingerprint_ || !loaded.lost_files.empty())) {
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
@@ -53,7 +54,8 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   previous_origin_count_ = record_.origin_count;
   previous_configured_count_ = record_.configured_count;
-  if (configured_count > 0 && configured_count != record_.configured_count)
+  // A backup can have a higher count from the addition of an origin that has been retired since.
+  if (configured_count > 0 && (configured_count != record_.configured_count || is_copy))
     record_.origin_count = record_.configured_count = configured_count;
   write_record();
 }

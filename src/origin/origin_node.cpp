@@ -185,7 +185,9 @@ class OriginNode::Implementation final : public RoutingDelegate,
   void remove_restored_orphans() {
     if (!may_have_orphans_ || membership_.get_status().state != VoterState::kCurrent) return;
     may_have_orphans_ = false;
-    if (!membership_.may_have_lost_changes()) inventory_.remove_orphaned_contents();
+    if (membership_.may_have_lost_changes()) return;
+    inventory_.remove_orphaned_contents();
+    inventory_.erase_orphaned_generations();
   }
 
   [[nodiscard]] size_t get_backlog() const {

@@ -105,6 +105,8 @@ void PublishService::purge_uploads(FaceId face_id, const PurgeRequest& request,
       kMetadataQueue, [store = store_, removals] { return measure_removals(*store, removals); },
       [report](TimePoint /*now*/, const PurgeReport& measured) { *report = measured; });
   if (request.is_dry_run) removals.clear();
+  if (!request.is_dry_run && includes_orphans && membership_->check_current())
+    inventory_->erase_orphaned_generations();
   inventory_->apply_removals(removals, [this, face_id, report](const Result<>& result) {
     if (result) send_publish_message(*faces_, face_id, *report);
     send_store_result(*faces_, face_id, store_->get_id(), result);

@@ -210,7 +210,10 @@ void Replicator::retry_job(TimePoint now, Job job, const std::string& reason) {
 }
 
 size_t Replicator::get_backlog() const {
-  const auto is_counted = [this](const Job& job) { return !job.is_refused || is_trusted(job); };
+  const auto is_counted = [this](const Job& job) {
+    return (!job.is_refused || is_trusted(job)) &&
+           (job.is_repair || !routing_->get_catalog().is_lost_delta(*job.manifest));
+  };
   return std::ranges::count_if(waiting_jobs_, [&](const auto& item) { return is_counted(item.second); }) +
          std::ranges::count_if(running_jobs_, [&](const auto& item) { return is_counted(item.second.job); });
 }

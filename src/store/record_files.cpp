@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/random.hpp"
 #include "store/store_paths.hpp"
 
 namespace rankcast {
@@ -23,6 +24,13 @@ size_t count_usable_spare_files(const Record& record, SpareUse spare_use, bool i
   const auto* committed = std::get_if<CommittedRecord>(&record);
   if (committed != nullptr && committed->record.get_manifest() != nullptr) return kSpareFileCount * 3 / 8;
   return kSpareFileCount / 2;
+}
+
+/// Zeros would get no blocks in a sparse copy or on a file system that compresses.
+Bytes make_spare_bytes(size_t file_index) {
+  Bytes bytes(kSpareFileBytes);
+  std::ranges::generate(bytes, Random(file_index));
+  return bytes;
 }
 
 bool is_record_file_name(std::string_view file_name) {
@@ -72,6 +80,7 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
     std::ignore = run_with_spare_files([&] { return replace_marker(*record_count_change); }, kSpareFileCount);
   }
   RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
+  overwrite_zeroed_spare_files();
   restore_spare_files();
   return std::get<StoreId>(*identity);
 }
@@ -173,16 +182,27 @@ void RecordFiles::restore_used_spare_files() const {
 }
 
 void RecordFiles::restore_spare_files() const {
-  const Bytes block(kMaxRecordBytes);
   // File 0 is used first and restored last. Single blocks leave nothing that another writer could take.
   for (size_t index = kSpareFileCount; index-- > 0;) {
     const Path path = get_spare_path(index);
-    uint64_t offset = get_file_size(path) / block.size() * block.size();
+    uint64_t offset = get_file_size(path) / kMaxRecordBytes * kMaxRecordBytes;
     if (offset >= kSpareFileBytes) continue;
     const auto file = file_system_->open_file(path, OpenMode::kReadWriteOrCreate);
-    for (; offset < kSpareFileBytes; offset += block.size()) {
-      if (!file || !(*file)->write_at(offset, block)) return;
+    for (const Bytes bytes = make_spare_bytes(index); offset < kSpareFileBytes; offset += kMaxRecordBytes) {
+      if (!file || !(*file)->write_at(offset, ByteSpan(bytes).subspan(offset, kMaxRecordBytes))) return;
     }
+  }
+}
+
+void RecordFiles::overwrite_zeroed_spare_files() const {
+  for (size_t index = 0; index < kSpareFileCount; ++index) {
+    const auto file = file_system_->open_file(get_spare_path(index), OpenMode::kReadWrite);
+    if (!file) continue;
+    const Bytes expected = make_spare_bytes(index);
+    Bytes bytes(kSpareFileBytes);
+    bytes.resize((*file)->read_at(0, bytes).value_or(0));
+    if (const ByteSpan prefix = ByteSpan(expected).first(bytes.size()); !std::ranges::equal(bytes, prefix))
+      std::ignore = (*file)->write_at(0, prefix);  // The next start tries again.
   }
 }
 

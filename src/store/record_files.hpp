@@ -66,6 +66,9 @@ class RecordFiles {
   /// Creates the missing spare files, as far as the disk has room.
   void restore_spare_files() const;
 
+  /// Earlier releases have filled them with zeros.
+  void overwrite_zeroed_spare_files() const;
+
  private:
   using Path = std::filesystem::path;
 

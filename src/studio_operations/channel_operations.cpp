@@ -23,6 +23,14 @@ void warn_if_switch_is_replaced(const PublisherContext& context, const NameRecor
   }
 }
 
+/// An unpublish whose vote has preceded the storing of the switch cannot have seen it.
+void check_switch_target(const PublisherContext& context, const ChannelPointer& pointer) {
+  const RecordSet records =
+      run_name_change(context, make_target_lookup_request(pointer.target, context.private_key)).records;
+  if (records.is_republished_after(pointer))
+    throw CommandError({ErrorCode::kNotFound, fmt::format("{} has been unpublished", pointer.target.name)});
+}
+
 ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
                                const ContentReference& target, const RecordSet& target_records) {
   const RecordSet records =
@@ -33,9 +41,18 @@ ChannelOutcome schedule_switch(const PublisherContext& context, const std::strin
   try {
     const StoreRequestOutcome outcome =
         run_store_request(context, ScheduledSwitch{record}, kRequiredStoreCount);
+    auto target_check = std::async(std::launch::async, check_switch_target, context.copy_without_handlers(),
+                                   *record.get_channel_pointer());
     warn_if_switch_is_replaced(context, record);
+    context.wait_for_call(target_check);
     return {record.sequence_number, *record.get_channel_pointer()->target.content_id, true, outcome.origins};
   } catch (const CommandError& error) {
+    if (error.get_code() == ErrorCode::kNotFound) {
+      throw CommandError({ErrorCode::kNotFound,
+                          fmt::format("a concurrent unpublish of {} has cancelled the switch of {}, and any "
+                                      "earlier one is cancelled too",
+                                      target.name, channel_name)});
+    }
     throw CommandError(
         {error.get_code(),
          fmt::format("{}\n  the switch may still take effect, and any earlier one is cancelled; it is safe "

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
 #include "studio_operations/channel_operations.hpp"
@@ -18,6 +20,10 @@ constexpr size_t kMaxAliasIndexDigitCount = 6;
 
 /// A key rotation gives a release time at least this far ahead to a version that has none.
 constexpr std::chrono::days kMinKeyRotationDelay{10 * 365};
+
+/// The origins need a few round trips among them to agree that a time has passed.
+constexpr Duration kPastReleaseTimeout = 5s;
+constexpr Duration kPastReleasePollInterval = 50ms;
 
 /// Earlier releases have accepted a name with the form of an alias. Its manifest is not that of an alias.
 bool is_version_manifest(const Manifest& manifest) {
@@ -178,6 +184,18 @@ bool is_under_embargo(const RecordSet& records, const ContentReference& referenc
   return manifest && manifest->is_embargoed();
 }
 
+/// A channel that has left the public target can return to it. A read that follows the report is exact,
+/// because every later `channel set` meets the accepted vote.
+Result<> recheck_channels(const PublisherContext& context, const ContentReference& reference,
+                          const RecordSet& records, std::set<std::string> channel_names) try {
+  channel_names.erase(reference.name);
+  if (records.find_manifest(reference) && !is_under_embargo(records, reference))
+    check_broken_channels(context, reference, records, std::move(channel_names), LiveChannelPolicy::kRefuse);
+  return {};
+} catch (const CommandError& error) {
+  return make_error(error.get_code(), "{}", error.what());
+}
+
 /// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
 /// check. It also stops if its first proposal would replace a tombstone. `target_records` receives the
 /// records that the vote replaces.
@@ -208,8 +226,10 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
     target_records = records;
     std::ranges::set_difference(channel_names, checked_names,
                                 std::inserter(unchecked_names, unchecked_names.end()));
-    if (unchecked_names.empty()) return {};
-    return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
+    if (!unchecked_names.empty())
+      return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
+    return policy == LiveChannelPolicy::kRefuse ? recheck_channels(context, reference, records, channel_names)
+                                                : Result<>{};
   };
   request.check_result = [&, check_result = request.check_result](const RecordSet& records) {
     // A channel that has only a scheduled switch has no record to withdraw.
@@ -265,6 +285,31 @@ std::optional<uint64_t> choose_release_time(const PublisherContext& context, con
       release_time < get_unix_timestamp() + (kMinKeyRotationDelay / 1us))
     throw CommandError(result.error());
   return std::nullopt;
+}
+
+/// Only the clocks of the origins decide, so that a wrong clock of the publisher releases nothing early.
+void wait_for_past_release(const PublisherContext& context, const ContentReference& reference,
+                           uint64_t release_time, RecordSet& records) {
+  const auto is_due = [&](const RecordSet& current) {
+    return is_under_embargo(current, reference) &&
+           current.find_manifest(reference)->get_scheduled_time() == release_time;
+  };
+  const auto end_time = std::chrono::steady_clock::now() + std::min(context.timeout, kPastReleaseTimeout);
+  try {
+    for (RecordSet current = records; is_due(current);) {
+      if (std::chrono::steady_clock::now() >= end_time) {
+        context.handle_warning(
+            fmt::format("{} is still under embargo; the origins release it when their clocks reach that time",
+                        reference.name));
+        return;
+      }
+      std::this_thread::sleep_for(kPastReleasePollInterval);
+      current = read_name(context, reference.name);
+      if (current.find_manifest(reference) && !is_under_embargo(current, reference)) records = current;
+    }
+  } catch (const CommandError& error) {
+    context.handle_warning(fmt::format("{} may still be under embargo: {}", reference.name, error.what()));
+  }
 }
 
 }  // namespace
@@ -325,6 +370,8 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
   }
   if (previous_time < std::min(release_time, get_unix_timestamp()))
     context.handle_warning("the previous release time has passed, so consoles may already have the key");
+  if (signed_time && release_time <= get_unix_timestamp())
+    wait_for_past_release(context, get_reference(*manifest), release_time, outcome.records);
   return outcome;
 }
 

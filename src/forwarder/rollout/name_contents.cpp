@@ -13,9 +13,11 @@ ManifestList list_name_contents(const Catalog& catalog, const ContentReference& 
        name = catalog.find_next_name(prefix, *name)) {
     // Few consoles read a waypoint record, so a router is warm without it.
     if (!is_data_name(*name)) continue;
-    // The version installs without a rollback delta of an untrusted key, but not without an alias.
-    std::ranges::copy_if(catalog.get_records(*name).list_manifests(), std::back_inserter(manifests),
-                         [&](const auto& part) { return part->is_alias() || catalog.is_trusted(*part); });
+    // The version installs without a rollback delta that is untrusted or lost, but not without an alias.
+    std::ranges::copy_if(
+        catalog.get_records(*name).list_manifests(), std::back_inserter(manifests), [&](const auto& part) {
+          return part->is_alias() || (catalog.is_trusted(*part) && !catalog.is_lost_delta(*part));
+        });
   }
   manifests.push_back(manifest);
   return manifests;
