@@ -67,12 +67,17 @@ void SwitchScheduler::store_switch(const NameRecord& record, const ResultHandler
   // Otherwise a later command has replaced the switch, or another origin has announced it.
   if (const RecordPointer other = find_switch(name);
       !catalog_->get_records(name).covers_record(record) && (!other || supersedes(record, *other))) {
-    switches_[name] = {std::make_shared<const NameRecord>(record), {node_id_}};
+    switches_[name] = {.record = std::make_shared<const NameRecord>(record),
+                       .holder_ids = {node_id_},
+                       .is_write_pending = true};
     checked_revision_.reset();
     copy_time_ = TimePoint::min();
     writer_->write_record(SwitchRecord{record});
   }
   writer_->run_after_writes([this, record, handle_result] {
+    if (const auto found = switches_.find(record.get_name());
+        found != switches_.end() && *found->second.record == record)
+      found->second.is_write_pending = false;
     handle_result(
         !find_switch(record.get_name()) || writer_->is_durable(SwitchRecord{record})
             ? Result<>{}
@@ -85,8 +90,9 @@ void SwitchScheduler::handle_answer(const CatalogAnswer& answer) {
   const auto found = name != nullptr ? switches_.find(*name) : switches_.end();
   if (found == switches_.end() || answer.query.query_id != found->second.record->sequence_number) return;
   found->second.unanswered_times[answer.query.origin_id] = kNoDeadline;
-  if (answer.vote_result->outcome == VoteOutcome::kGranted)
-    found->second.holder_ids.insert(answer.query.origin_id);
+  if (answer.vote_result->outcome != VoteOutcome::kGranted) return;
+  found->second.holder_ids.insert(answer.query.origin_id);
+  found->second.log_versions.try_emplace(answer.query.origin_id, answer.log_version);
 }
 
 void SwitchScheduler::handle_durable_record(const NameRecord& record) {
@@ -162,7 +168,8 @@ void SwitchScheduler::announce_due_switches(TimePoint now) {
       const bool ignores_switch =
           unanswered != scheduled.unanswered_times.end() && unanswered->second <= now - kSwitchCopyTimeout;
       return (scheduled.holder_ids.contains(report.origin_id) || ignores_switch) &&
-             has_reserved_number(report.origin_id, *scheduled.record);
+             has_reserved_number(report.origin_id, *scheduled.record) &&
+             !may_withdraw_target(report.origin_id, scheduled);
     });
     if (!reports.empty() &&
         std::cmp_greater_equal(reservation_count, get_read_quorum(get_origin_count(reports))))
@@ -182,6 +189,21 @@ bool SwitchScheduler::has_reserved_number(NodeId origin_id, const NameRecord& re
   };
   return std::ranges::any_of(catalog_->find_entries(origin_id, pointer.target.name), is_release) &&
          std::ranges::none_of(catalog_->find_entries(origin_id, record.get_name()), takes_number);
+}
+
+// The majority that has accepted an unpublish shares an origin with the read quorum of the switch.
+bool SwitchScheduler::may_withdraw_target(NodeId origin_id, const Switch& scheduled) const {
+  if (origin_id == node_id_ && scheduled.is_write_pending) return true;
+  if (const auto version = scheduled.log_versions.find(origin_id);
+      version != scheduled.log_versions.end() &&
+      catalog_->find_log(origin_id)->checkpoint.version < version->second)
+    return true;
+  const ContentReference& target = scheduled.record->get_channel_pointer()->target;
+  const uint64_t sequence_number = catalog_->get_records(target.name).get_sequence_number();
+  return std::ranges::any_of(catalog_->find_entries(origin_id, target.name), [&](const CatalogEntry& entry) {
+    return entry.ballot && is_slot_open(entry.record->sequence_number, sequence_number) &&
+           !entry.record->has_content(*target.content_id);
+  });
 }
 
 uint64_t SwitchScheduler::get_due_number(const std::string& channel_name) const {

@@ -48,6 +48,10 @@ class SwitchScheduler {
 
     /// When each origin got its first copy, or kNoDeadline once it has answered.
     std::map<NodeId, TimePoint> unanswered_times;
+
+    /// The log of each holder has, up to this version, every vote that it has accepted before the switch.
+    std::map<NodeId, uint64_t> log_versions;
+    bool is_write_pending = false;  ///< The log of this origin can still lack such a vote.
   };
 
   struct PendingConfirmation {
@@ -65,6 +69,9 @@ class SwitchScheduler {
   /// Returns whether the log of the origin shows the release, and no vote or record for the number of
   /// `record`.
   [[nodiscard]] bool has_reserved_number(NodeId origin_id, const NameRecord& record) const;
+
+  /// Returns whether the origin can have voted for an unpublish of the target without reporting the switch.
+  [[nodiscard]] bool may_withdraw_target(NodeId origin_id, const Switch& scheduled) const;
 
   NodeId node_id_;
   RoutingAgent* routing_;

@@ -452,6 +452,41 @@ class ScheduledSwitchTest : public ChannelTest {
   ScheduledSwitch scheduled_switch;
 };
 
+/// The switch is stored after the release of its target, and after an origin has accepted its unpublish.
+class LateSwitchTest : public ScheduledSwitchTest {
+ protected:
+  void store_switch() override {}
+
+  void store_switch_after_votes(const OriginIndexes& voter_indexes) {
+    release_target();
+    for (const size_t index : all_origins) {
+      if (std::ranges::count(voter_indexes, index) == 0) cluster.fail_record_writes(index, ".vote");
+    }
+    kill_after_votes(make_unforced_unpublish_request(kTestName), voter_indexes);
+    ScheduledSwitchTest::store_switch();
+    network.run_for(10s);
+  }
+};
+
+TEST_F(LateSwitchTest, SwitchWaitsForAnUnpublishThatAMajorityHasAccepted) {
+  store_switch_after_votes({1, 2});
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+}
+
+TEST_F(LateSwitchTest, SwitchFollowsTheCancellationOfTheUnpublish) {
+  store_switch_after_votes(all_origins);
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, "/game/1");
+  ASSERT_THAT(cluster.change_name(make_lookup_request(kTestName, kTestPrivateKey), all_origins),
+              is_success());
+  network.run_for(1s);
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, kTestName);
+}
+
+TEST_F(LateSwitchTest, VoteOfAMinorityDelaysNoSwitch) {
+  store_switch_after_votes({0});
+  EXPECT_EQ(resolve_name(kChannel, router).value().name, kTestName);
+}
+
 /// Only origin 1 has the switch, and is stopped.
 class SingleHolderSwitchTest : public ScheduledSwitchTest {
  protected:
