@@ -63,10 +63,9 @@ class StagedFileOutput final : public FileOutput {
   }
 
   void begin_comparison() {
+    staging_->refresh_existing_output();
     File* existing_output = staging_->get_existing_output();
-    // Staged data shows that an earlier run has already found a difference.
-    if (existing_output == nullptr || staging_->get_existing_size() != manifest_->size_bytes ||
-        staging_->get_initial_size() > 0) {
+    if (existing_output == nullptr || staging_->get_existing_size() != manifest_->size_bytes) {
       begin_staging();
       return;
     }

@@ -188,6 +188,14 @@ Result<> StagingArea::open_existing_output() {
   return {};
 }
 
+void StagingArea::refresh_existing_output() {
+  const auto status = file_system_->get_status(output_path_);
+  if (!status || *status == existing_output_status_) return;
+  existing_output_.reset();
+  existing_output_status_ = {};
+  if (*status && (*status)->is_regular_file) std::ignore = open_existing_output();
+}
+
 Result<> StagingArea::keep_existing_output(const Digest& content_hash) const {
   Result<bool> has_content = true;
   if (existing_output_) {

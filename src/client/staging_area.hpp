@@ -45,8 +45,11 @@ class StagingArea {
   [[nodiscard]] File* get_existing_output() const { return existing_output_.get(); }
   [[nodiscard]] uint64_t get_existing_size() const { return existing_output_status_.size_bytes; }
 
+  /// Opens the output again if it has changed, as it can during a wait. No other thread may be using it.
+  void refresh_existing_output();
+
   /// Makes the existing output durable, and removes the staged data. Fails if the output has changed since
-  /// open(). If its times cannot show that, it is compared with the SHA-256 `content_hash`.
+  /// it was opened. If its times cannot show that, it is compared with the SHA-256 `content_hash`.
   Result<> keep_existing_output(const Digest& content_hash) const;
 
   /// Does a bounded part of the preparation for content of `size_bytes`. Returns nullopt if another call is

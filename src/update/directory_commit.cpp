@@ -1,6 +1,7 @@
 #include "update/directory_commit.hpp"
 
 #include "update/change_planner.hpp"
+#include "update/partial_downloads.hpp"
 
 namespace rankcast {
 namespace {
@@ -397,7 +398,7 @@ Result<> DirectoryCommit::finish_commit() {
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
   RANKCAST_RETURN_IF_ERROR(remove_marker());
   RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->name, plan_->product_keys, *index_));
-  std::ignore = locations_->remove_all_entries();
+  std::ignore = remove_plan_entries(*state_, *locations_, *plan_);
   return log_.remove_plan();
 }
 

@@ -6,6 +6,7 @@
 #include "update/directory_commit.hpp"
 #include "update/format1_leftovers.hpp"
 #include "update/installation.hpp"
+#include "update/partial_downloads.hpp"
 #include "update/preload_store.hpp"
 #include "update/staged_commit.hpp"
 #include "update/staging_planner.hpp"
@@ -60,11 +61,18 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
     if (!products_.own_product && !products_.similar_product && keeps_retired_files(local, products_))
       products_.similar_product = "";
+    std::vector<PartialDownload> own_downloads = take_own_downloads();
     similar_product_ = std::exchange(products_, {}).similar_product;
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));
+    for (const PartialDownload& download : std::exchange(own_downloads, {})) {
+      rename_partial_files(*confined_file_system_, *locations_, download, plan_, files, list_kept_names());
+      std::ignore = file_system_->remove_file(download.record_path);
+    }
+    RANKCAST_RETURN_IF_ERROR(make_room_beside_partial_downloads());
     RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
-    auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
+    record_partial_download(*state_, plan_, files);
+    auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
     SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges);
     if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
@@ -79,6 +87,10 @@ class DirectoryInstallation final : public Installation {
   Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) override {
     return confined_file_system_->open_replacement_file(get_staged_path(entry), OpenMode::kReadWriteOrCreate,
                                                         {});
+  }
+
+  [[nodiscard]] std::filesystem::path get_spool_path() const override {
+    return state_->get_path() / kSpoolFileName;
   }
 
   Result<> sync_partial_files(std::span<const TreeEntry* const> entries) override {
@@ -149,6 +161,7 @@ class DirectoryInstallation final : public Installation {
     }
     RANKCAST_RETURN_IF_ERROR(drop_staged_version());
     RANKCAST_RETURN_IF_ERROR(record_source());
+    remove_partial_download(*state_, plan_);  // The log now lists its files.
     warn_about_similar_product();
     return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
   }
@@ -173,7 +186,10 @@ class DirectoryInstallation final : public Installation {
           has_data |= !is_empty;
           return !is_empty;
         });
-    if (result && !has_data) remove_staged_data();
+    if (result && !has_data && !has_spool()) {
+      remove_partial_downloads(*state_);
+      remove_staged_data();
+    }
     state_->remove_if_empty();
   }
 
@@ -260,12 +276,55 @@ class DirectoryInstallation final : public Installation {
                       plan.name, output_path_.string(), plan_.name);
   }
 
+  /// Returns the partial downloads of this product, and sets `other_download_names_`.
+  std::vector<PartialDownload> take_own_downloads() {
+    std::vector<PartialDownload> downloads = read_partial_downloads(*state_);
+    other_download_names_.clear();
+    std::erase_if(downloads, [this](const PartialDownload& download) {
+      if (!is_other_product_download(download, products_, index_->files)) return false;
+      for (const auto& [path, name] : download.files) other_download_names_.insert(name);
+      return true;
+    });
+    if (other_download_names_.empty()) return downloads;
+    for (const std::string& name : list_staged_entry_names(index_->files, plan_))
+      other_download_names_.erase(name);
+    return downloads;
+  }
+
+  /// Returns the staged names that this fetch neither uses nor removes.
+  [[nodiscard]] PathList list_kept_names() const {
+    PathList names = deferred_names_;
+    names.insert(other_download_names_.begin(), other_download_names_.end());
+    return names;
+  }
+
+  [[nodiscard]] bool has_spool() const {
+    return file_system_->get_link_status(get_spool_path()).value_or(std::nullopt).has_value();
+  }
+
+  /// The downloads of other products stay unless this one needs their space, and then so does the spool.
+  Result<> make_room_beside_partial_downloads() {
+    const auto has_space = [this] {
+      return find_staged_ranges(*file_system_, *locations_, index_->files, plan_, list_kept_names())
+          .map([this](const std::vector<LocalRange>& ranges) {
+            SpaceCounter space =
+                count_required_space(*file_system_, *locations_, index_->files, plan_, ranges);
+            return check_volume_space(*file_system_, space.get_volumes()).has_value();
+          });
+    };
+    if (!other_download_names_.empty() && has_space() == false) {
+      other_download_names_.clear();
+      remove_partial_downloads(*state_);
+    }
+    return has_spool() && has_space() == false ? file_system_->remove_file(get_spool_path()) : Result<>();
+  }
+
   /// A staged version stays until this one is complete, unless this one needs its files or their space.
   Result<> make_room_beside_staged_version() {
     if (!deferred_commit_) return {};
     const FileTable& files = index_->files;
     const auto resumable_ranges =
-        find_staged_ranges(*file_system_, *locations_, files, plan_, deferred_names_);
+        find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(resumable_ranges);
     SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *resumable_ranges);
     const bool shares_files =
@@ -292,11 +351,7 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<> remove_own_entries() {
-    if (!deferred_commit_) return locations_->remove_all_entries();
-    return locations_->remove_unused_entries(
-        [this](const StagingLocation& /*location*/, std::string_view name) {
-          return deferred_names_.contains(name);
-        });
+    return remove_plan_entries(*state_, *locations_, plan_, deferred_commit_ ? &deferred_names_ : nullptr);
   }
 
   void warn_about_similar_product() const {
@@ -358,6 +413,7 @@ class DirectoryInstallation final : public Installation {
   /// The version that an earlier fetch has staged, while its log exists, and the names of its files.
   std::optional<StoredCommit> deferred_commit_;
   PathList deferred_names_;
+  PathList other_download_names_;  ///< Of the files that unfinished fetches of other products have staged.
 
   /// The page cache can then return bytes that are not on disk, which a resumed fetch would accept.
   bool has_failed_sync_ = false;

@@ -1,3 +1,4 @@
+#include "update/delta_spool.hpp"
 #include "update/installation.hpp"
 #include "update/staged_commit.hpp"
 
@@ -8,9 +9,13 @@ class FileInstallation final : public Installation {
  public:
   FileInstallation(FileSystem& file_system, std::shared_ptr<StagingArea> staging,
                    std::filesystem::path output_path)
-      : file_system_(&file_system), staging_(std::move(staging)), output_path_(std::move(output_path)) {}
+      : file_system_(&file_system),
+        staging_(std::move(staging)),
+        output_path_(std::move(output_path)),
+        initial_output_status_(get_output_status()) {}
 
   Result<LocalRoot> open_root(const std::string& /*name*/, const TreeIndex& /*index*/) override {
+    staging_->refresh_existing_output();
     return LocalRoot{output_path_};
   }
 
@@ -20,6 +25,8 @@ class FileInstallation final : public Installation {
     const uint64_t size_bytes = staged_size_bytes_.emplace(local.get_index().files.get_stream_size());
     while (true) {
       const auto staged_bytes = staging_->prepare_data_file(size_bytes);
+      if (!staged_bytes && staged_bytes.error().file_cause == FileErrorCause::kNoSpace && remove_spool())
+        continue;
       RANKCAST_RETURN_IF_ERROR(staged_bytes);
       if (*staged_bytes) return std::vector<LocalRange>{{0, {0, std::min(size_bytes, **staged_bytes)}}};
     }
@@ -27,6 +34,10 @@ class FileInstallation final : public Installation {
 
   Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& /*entry*/) override {
     return std::shared_ptr<File>(std::shared_ptr<File>(), &staging_->get_data_file());
+  }
+
+  [[nodiscard]] std::filesystem::path get_spool_path() const override {
+    return StateDirectory::find_path(*file_system_, output_path_) / kSpoolFileName;
   }
 
   Result<> sync_partial_files(std::span<const TreeEntry* const> /*entries*/) override {
@@ -52,13 +63,29 @@ class FileInstallation final : public Installation {
                               *index.file_hash, record_source);
   }
 
-  void remove_staged_data() override { std::ignore = staging_->remove_staged_data(); }
-  void remove_empty_staging() override { std::ignore = staging_->remove_if_empty(); }
+  void remove_staged_data() override {
+    std::ignore = staging_->remove_staged_data();
+    remove_spool();
+  }
+
+  void remove_empty_staging() override {
+    std::ignore = staging_->remove_if_empty();
+    // The deltas of the spool apply to the replaced file.
+    if (get_output_status() != initial_output_status_) remove_spool();
+  }
 
  private:
+  [[nodiscard]] std::optional<FileStatus> get_output_status() const {
+    return file_system_->get_status(output_path_).value_or(std::nullopt);
+  }
+
+  /// Returns whether it has removed a file.
+  bool remove_spool() { return initial_output_status_ && remove_spool_file(*file_system_, get_spool_path()); }
+
   FileSystem* file_system_;
   std::shared_ptr<StagingArea> staging_;
   std::filesystem::path output_path_;
+  std::optional<FileStatus> initial_output_status_;
   std::optional<uint64_t> staged_size_bytes_;  ///< No value if the output already has the content.
 };
 

@@ -25,6 +25,9 @@ class Installation {
   /// Creates the file if it is missing. It is thread-safe.
   virtual Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) = 0;
 
+  /// See DeltaSpool. The installation removes a file that an interrupted update has left there.
+  [[nodiscard]] virtual std::filesystem::path get_spool_path() const = 0;
+
   /// Makes the bytes that `entries` have so far durable. It may run while they are written.
   virtual Result<> sync_partial_files(std::span<const TreeEntry* const> entries) = 0;
 

@@ -1,20 +1,29 @@
 #include "update/piece_reuse.hpp"
 
-#include "update/state_directory.hpp"
-
 namespace rankcast {
 
 PieceReuse::PieceReuse(DiskTasks& tasks, RemoteTree& remote, const LocalTree& local, StagedPieces& staged,
-                       const DiskTasks::Completion& completion)
+                       const std::filesystem::path& spool_path, const DiskTasks::Completion& completion)
     : fetcher_(&remote.get_fetcher()),
       planner_(tasks, remote, local, staged),
-      spool_(local.get_file_system(),
-             StateDirectory::get_preload_directory(local.get_file_system(), local.get_root_path())),
+      spool_(local.get_file_system(), spool_path, local.get_root_path()),
       context_{&remote.get_index().files, &planner_.get_local_pieces(), &staged, &spool_} {
   planner_.plan_deltas([this, &tasks, completion] {
     const DiskTasks::Completion finish_part = join_completions(2, completion);
     process_ranges(tasks, list_copied_pieces(), std::bind_front(&PieceReuse::copy_pieces, this), finish_part);
-    apply_round(0, finish_part);
+    uses_spool_ = !list_spooled_pieces(planner_.get_schedule()).empty();
+    uses_spool_ ? adopt_spool(tasks, finish_part) : apply_round(0, finish_part);
+  });
+}
+
+void PieceReuse::adopt_spool(DiskTasks& tasks, const DiskTasks::Completion& completion) {
+  const auto is_complete = std::make_shared<bool>();
+  const auto adopt_pieces = [this, is_complete] {
+    *is_complete = spool_.adopt_pieces(planner_.get_schedule());
+    return Result<>();
+  };
+  tasks.run_task(DiskQueue::kScanAndCommit, adopt_pieces, [=, this, &tasks](TimePoint /*now*/) {
+    *is_complete ? apply_round(0, completion) : adopt_spool(tasks, completion);
   });
 }
 
@@ -53,13 +62,17 @@ void PieceReuse::apply_round(size_t round_index, const DiskTasks::Completion& co
     fetcher_->fetch_frames({}, {}, completion);
     return;
   }
-  const std::vector<ScheduledSegment>& segments = rounds[round_index];
+  std::vector<const ScheduledSegment*> segments;
   std::vector<FrameRequest> requests;
-  std::ranges::transform(segments, std::back_inserter(requests), &ScheduledSegment::frame);
+  for (const ScheduledSegment& segment : rounds[round_index]) {
+    if (!spool_.needs_segment(segment)) continue;
+    segments.push_back(&segment);
+    requests.push_back(segment.frame);
+  }
   fetcher_->fetch_frames(
       std::move(requests),
-      [this, &segments](size_t index, ByteSpan delta) {
-        return spool_.yield_space(apply_segment(context_, segments[index], delta));
+      [this, segments = std::move(segments)](size_t index, ByteSpan delta) {
+        return spool_.yield_space(apply_segment(context_, *segments[index], delta));
       },
       [=, this](TimePoint /*now*/) { apply_round(round_index + 1, completion); });
 }

@@ -28,8 +28,9 @@ std::vector<std::string> read_source_fields(FileSystem& file_system,
   return fields;
 }
 
-/// An unpublished channel has an empty target.
+/// An unpublished channel has an empty target. A version that has taken the name of a channel is its own.
 std::string format_channel_target(const NameRecord& record) {
+  if (const Manifest* manifest = record.get_manifest()) return to_string(get_reference(*manifest));
   const ChannelPointer* pointer = record.get_channel_pointer();
   return pointer != nullptr ? to_string(pointer->target) : "";
 }

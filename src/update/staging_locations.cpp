@@ -4,6 +4,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/displacement_log.hpp"
+#include "update/partial_downloads.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -23,10 +24,12 @@ bool is_temporary_name(std::string_view name) {
 
 }  // namespace
 
-std::string get_staged_name(const TreeEntry& entry) {
-  return format_hex(compute_short_hash(as_byte_span(
-      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path()))));
+ShortHash compute_staged_name_hash(const TreeEntry& entry) {
+  return compute_short_hash(as_byte_span(
+      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path())));
 }
+
+std::string get_staged_name(const TreeEntry& entry) { return format_hex(compute_staged_name_hash(entry)); }
 
 std::string get_backup_name(std::string_view path) {
   return std::string(kBackupPrefix) + format_hex(compute_short_hash(as_byte_span(path)));
@@ -102,6 +105,8 @@ Result<> StagingLocations::sweep_location(const StagingLocation& location, const
 Result<> StagingLocations::remove_all_entries() {
   FileSystem& file_system = state_->get_file_system();
   RANKCAST_RETURN_IF_ERROR(remove_unused_entries({}));
+  RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_path() / kSpoolFileName));
+  remove_partial_downloads(*state_);
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
     RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));

@@ -24,6 +24,7 @@ inline StagingLocation get_output_location(const std::filesystem::path& director
 }
 
 /// It depends on the entry's path, size and type, so that a later fetch finds the file.
+ShortHash compute_staged_name_hash(const TreeEntry& entry);
 std::string get_staged_name(const TreeEntry& entry);
 
 /// An entry whose name starts with it has been in the output, and can be the user's.
@@ -56,7 +57,8 @@ class StagingLocations {
   /// there must be no unfinished commit.
   Result<> remove_unused_entries(const NameFilter& is_used);
 
-  /// Also removes the provisional root, the staging and backup directories, and the list.
+  /// Also removes the provisional root, the staging and backup directories, the list, the spool, and the
+  /// records of partial downloads.
   Result<> remove_all_entries();
 
   /// Moves `source`, which belongs at `path` in the output, to a new name that no update deletes. The rename

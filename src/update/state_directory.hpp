@@ -8,6 +8,7 @@
 namespace rankcast {
 
 inline constexpr std::string_view kPreloadDirectoryName = "preload";
+inline constexpr std::string_view kSpoolFileName = "spool";  ///< See DeltaSpool.
 inline constexpr std::string_view kChannelDirectorySuffix = ".rankcast-channels";
 
 /// State format 1 has this list of paths without hashes. Its cached index then serves as the record.

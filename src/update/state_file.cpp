@@ -26,9 +26,9 @@ Result<std::shared_ptr<File>> write_block_file(FileSystem& file_system, const st
   return file;
 }
 
-Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
-                          const BlockSource& write_fields) {
-  const std::filesystem::path new_path = path.parent_path() / kTemporaryFileName;
+Result<std::shared_ptr<File>> write_unsynced_state_file(FileSystem& file_system,
+                                                        const std::filesystem::path& path,
+                                                        const BlockSource& write_fields) {
   const auto write_container = [&](const BlockHandler& handle_block) {
     Sha256 checksum;
     const BlockHandler add_block = [&](ByteSpan block) {
@@ -39,8 +39,14 @@ Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& 
     write_fields(add_block);
     handle_block(checksum.finish_digest());
   };
+  return write_block_file(file_system, path, write_container);
+}
+
+Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
+                          const BlockSource& write_fields) {
+  const std::filesystem::path new_path = path.parent_path() / kTemporaryFileName;
   RANKCAST_RETURN_IF_ERROR(
-      write_block_file(file_system, new_path, write_container).and_then([](const auto& file) {
+      write_unsynced_state_file(file_system, new_path, write_fields).and_then([](const auto& file) {
         return file->sync_data();
       }));
   RANKCAST_RETURN_IF_ERROR(file_system.rename_file(new_path, path));

@@ -8,9 +8,14 @@ namespace rankcast {
 
 using BlockSource = std::function<void(const BlockHandler&)>;
 
-/// Replaces the file, neither atomically nor durably, and adds no container. It blocks, like the next two.
+/// Replaces the file, neither atomically nor durably, and adds no container. Every function blocks.
 Result<std::shared_ptr<File>> write_block_file(FileSystem& file_system, const std::filesystem::path& path,
                                                const BlockSource& write_blocks);
+
+/// Like write_block_file(), with the container. A reader takes an incomplete file for a damaged one.
+Result<std::shared_ptr<File>> write_unsynced_state_file(FileSystem& file_system,
+                                                        const std::filesystem::path& path,
+                                                        const BlockSource& write_fields);
 
 /// Replaces the file atomically and durably.
 Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,

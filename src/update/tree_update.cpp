@@ -36,6 +36,7 @@ void TreeUpdate::prepare_staging() {
     const auto staged_ranges = installation_->prepare_update(*local_);
     disk_bytes_ = sum_required_bytes(local_->compute_changed_space());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
+    spool_path_ = installation_->get_spool_path();
     const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
     for (size_t index = 0; index < entries.size(); ++index) {
       if (!local_->get_entry(index).has_same_content) staged_.add_file(entries[index]);
@@ -71,17 +72,32 @@ void TreeUpdate::scan_staging() {
 void TreeUpdate::reuse_local_pieces() {
   phase_ = OutputPhase::kDownloading;
   const size_t unavailable_count = remote_->get_fetcher().get_unavailable_count();
-  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, [this, unavailable_count](TimePoint /*now*/) {
+  const auto finish_reuse = [this, unavailable_count](TimePoint /*now*/) {
     const bool has_lost_delta = remote_->get_fetcher().get_unavailable_count() > unavailable_count;
+    const bool has_used_spool = piece_reuse_->uses_spool();
     piece_reuse_.reset();
-    if (staged_.list_missing_ranges().empty()) {
-      verify_staging();
-    } else if (has_lost_delta) {
+    if (has_lost_delta && !staged_.list_missing_ranges().empty()) {
       reuse_local_pieces();  // The next plan avoids the deltas that have turned out to be unpublished.
+    } else if (has_used_spool) {
+      const auto remove_spool = [this] {
+        remove_spool_file(*file_system_, spool_path_);
+        return Result<>();
+      };
+      tasks_->run_task(DiskQueue::kScanAndCommit, remove_spool,
+                       continue_with(&TreeUpdate::finish_piece_reuse));
     } else {
-      remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
+      finish_piece_reuse();
     }
-  });
+  };
+  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, spool_path_, finish_reuse);
+}
+
+void TreeUpdate::finish_piece_reuse() {
+  if (staged_.list_missing_ranges().empty()) {
+    verify_staging();
+  } else {
+    remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
+  }
 }
 
 void TreeUpdate::fetch_missing_pieces() {
@@ -113,7 +129,12 @@ void TreeUpdate::start_periodic_sync(TimePoint now) {
   if (!next_sync_time_) next_sync_time_ = now + kStagingSyncInterval;
   if (now < *next_sync_time_) return;
   next_sync_time_ = kNoDeadline;
-  const auto sync_files = [this] {
+  const auto sync_files = [this, uses_spool = piece_reuse_ && piece_reuse_->uses_spool()] {
+    // Its records have checksums, so a failure only costs a download.
+    if (uses_spool) {
+      if (const auto spool = file_system_->open_replacement_file(spool_path_, OpenMode::kReadWrite, {}))
+        std::ignore = (*spool)->sync_data();
+    }
     const std::vector<const TreeEntry*> entries = staged_.take_written_entries();
     return entries.empty() ? Result<>() : installation_->sync_partial_files(entries);
   };

@@ -33,6 +33,7 @@ class TreeUpdate {
   void prepare_staging();
   void scan_staging();
   void reuse_local_pieces();
+  void finish_piece_reuse();
   void fetch_missing_pieces();
   void verify_staging();
   void check_plain_file_hash();
@@ -49,6 +50,7 @@ class TreeUpdate {
   std::atomic<uint64_t> disk_bytes_ = kUnknownDiskBytes;
   std::optional<TimePoint> next_sync_time_;
   std::vector<LocalRange> resumable_pieces_;
+  std::filesystem::path spool_path_;
   std::optional<PieceReuse> piece_reuse_;
 };
 

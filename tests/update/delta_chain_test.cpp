@@ -2,12 +2,15 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
+#include "update/staging_removal.hpp"
 
 namespace rankcast {
 namespace {
 
 /// The versions edit every piece, so any download without a delta is above this.
 constexpr uint64_t kMaxDeltaDownloadBytes = 1'200'000;
+
+constexpr std::string_view kSpoolPath = "/games/output.rankcast/spool";
 
 /// The parameter selects a directory instead of a single file.
 class DeltaChainTest : public TreeFixture, public testing::WithParamInterface<bool> {
@@ -47,6 +50,17 @@ class DeltaChainTest : public TreeFixture, public testing::WithParamInterface<bo
     return preloaded_bytes;
   }
 
+  /// Installs version 0, and kills the fetch of version 2 when it has spooled the 3 MB that version 1 adds.
+  void interrupt_chain() {
+    publish_versions(1);
+    install_index(0);
+    data += make_random_text(3'000'000, 2);
+    publish_versions(2);
+    ASSERT_FALSE(install_version(versions[2], [this] { return get_spool_size() > 3'000'000; }));
+  }
+
+  uint64_t get_spool_size() { return disk.get_status(kSpoolPath).value().value_or(FileStatus()).size_bytes; }
+
   [[nodiscard]] Snapshot make_fixed_snapshot() const {
     Snapshot snapshot = snapshots[1];
     snapshot.rbegin()->second.bytes.insert(2'000'000, "fix");
@@ -65,6 +79,30 @@ TEST_P(DeltaChainTest, SkippedVersionsCostTheirDeltasAndAreNotWritten) {
   disk.set_capacity(disk.get_used_bytes() + data.size() + 300'000);
   EXPECT_LT(install_index(3), kMaxDeltaDownloadBytes);
   EXPECT_FALSE(disk.get_status(fmt::format("{}.rankcast/preload", kOutputPath)).value());
+}
+
+TEST_P(DeltaChainTest, InterruptedChainResumesFromItsSpool) {
+  interrupt_chain();
+  EXPECT_LT(install_index(2), 2'500'000);
+  EXPECT_FALSE(disk.get_status(kSpoolPath).value());
+}
+
+TEST_P(DeltaChainTest, DamagedSpoolIsDownloadedAgain) {
+  interrupt_chain();
+  ASSERT_TRUE(
+      disk.open_file(kSpoolPath, OpenMode::kReadWrite).value()->write_at(1000, as_byte_span("damage")));
+  EXPECT_LT(install_index(2), 3'000'000 + (2 * kMaxDeltaDownloadBytes));
+}
+
+TEST_P(DeltaChainTest, AnotherVersionAndDiscardRemoveTheSpool) {
+  interrupt_chain();
+  testbed::SimulatedFileSystem interrupted_disk;
+  interrupted_disk.copy_from(disk);
+  install_index(1);
+  EXPECT_FALSE(disk.get_status(kSpoolPath).value());
+  disk.copy_from(interrupted_disk);
+  ASSERT_TRUE(remove_partial_fetch(disk, kOutputPath, 0));
+  EXPECT_FALSE(disk.get_status(kSpoolPath).value());
 }
 
 TEST_P(DeltaChainTest, UnpublishedAncestorLeavesThePacks) {
@@ -170,6 +208,12 @@ TEST_P(DirectoryChainTest, CopiedInstallationFindsItsChain) {
   write_snapshot(disk, snapshots[0]);
   EXPECT_LT(install_version(versions[2]).value(), kMaxDeltaDownloadBytes);
   EXPECT_THAT(read_snapshot(disk), testing::IsSupersetOf(snapshots[2]));
+}
+
+TEST_P(DirectoryChainTest, SpoolYieldsItsSpaceToAnotherVersion) {
+  interrupt_chain();
+  disk.set_capacity(disk.get_used_bytes() - get_spool_size() + data.size() + 300'000);
+  install_index(1);
 }
 
 INSTANTIATE_TEST_SUITE_P(OutputKinds, DirectoryChainTest, testing::Values(true));
