@@ -107,6 +107,10 @@ class FileOverlap {
   [[nodiscard]] bool has_common_program() const {
     return installed_.has_common_program || version_.has_common_program;
   }
+  /// That holds for a game and a pack that overwrites its data, but not for a renamed program.
+  [[nodiscard]] bool has_program_in_one_tree() const {
+    return !has_common_program() && installed_.has_own_program != version_.has_own_program;
+  }
   [[nodiscard]] bool has_common_executable() const {
     return installed_.has_common_executable || version_.has_common_executable;
   }
@@ -377,7 +381,8 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
   const bool keeps_product =
       has_common_files && overlap.keeps_or_updates_programs() && !overlap.discards_product();
   if (has_common_suffix)
-    return keeps_product || (link != BaseLink::kNone && overlap.has_most_paths_and_bytes());
+    return keeps_product || (link != BaseLink::kNone && overlap.has_most_paths_and_bytes() &&
+                             !overlap.has_program_in_one_tree());
   return keeps_product && !is_reversed &&
          (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
 }

@@ -7,6 +7,15 @@
 #include "update/version_names.hpp"
 
 namespace rankcast {
+namespace {
+
+bool has_dropped_path(const TreeIndex& index, const FileTable& files) {
+  return std::ranges::any_of(files.get_entries(), [&](const TreeEntry& entry) {
+    return index.retired_files.find_entry(entry.get_path()).has_value();
+  });
+}
+
+}  // namespace
 
 void UnnamedProductCheck::check_product(FileSystem& file_system, const std::filesystem::path& output_path,
                                         const std::string& channel_name,
@@ -24,6 +33,10 @@ void UnnamedProductCheck::check_product(FileSystem& file_system, const std::file
         has_common_lineage(make_product_record({}, *index), remote_->get_index())) {
       for (std::string& name : list_preceding_names(remote_->get_pack().content->name))
         candidates_.push_back({std::move(name)});
+      if (has_dropped_path(*index, remote_->get_index().files)) {
+        std::ranges::move(list_succeeding_names(request_.version_name), std::back_inserter(successor_names_));
+        successor_hashes_ = {identify_version(remote_->get_index()).hash};
+      }
     }
     return Result<>();
   };
@@ -51,7 +64,33 @@ void UnnamedProductCheck::add_channel_targets(FileSystem& file_system,
   });
 }
 
+// Unlike the dropped paths, a chain of bases from the requested version cannot come from another product.
+void UnnamedProductCheck::try_next_successor() {
+  const ContentReference successor{std::move(successor_names_.front())};
+  successor_names_.pop_front();
+  reader_.fetch_index(successor, [this](const Pack& pack, const Bytes& encoded_index) {
+    if (encoded_index.empty()) {
+      try_next_candidate();
+      return;
+    }
+    const ShortHash hash = identify_directory_version(encoded_index).hash;
+    const bool is_installed = encoded_index == installed_index_;
+    reader_.fetch_base_hashes(pack, [=, this](const std::set<ShortHash>& base_hashes) {
+      if (std::ranges::any_of(base_hashes,
+                              [this](const ShortHash& base) { return successor_hashes_.contains(base); })) {
+        successor_hashes_.insert(hash);
+        is_equal_ = is_installed;
+      }
+      try_next_candidate();
+    });
+  });
+}
+
 void UnnamedProductCheck::try_next_candidate() {
+  if (!is_equal_ && candidates_.empty() && !successor_names_.empty()) {
+    try_next_successor();
+    return;
+  }
   if (is_equal_ || candidates_.empty()) {
     if (is_equal_) request_.adopted_key = product_key_;
     request_.is_channel_refuted = can_refute_channel_ && has_other_index_ && !is_equal_;

@@ -1,7 +1,8 @@
 // Finds out whether a version replaces the product that state format 1 has recorded without a name, or one
 // whose channel is unconfirmed. That holds if the installed index is that of an earlier target of the channel
-// or, without a name, of a base with a preceding name. A saved channel record alone proves nothing, because
-// all outputs of a directory share it. An earlier target with another index can refute the channel.
+// or, without a name, of a base with a preceding name or a successor with a succeeding one. A saved channel
+// record alone proves nothing, because all outputs of a directory share it. An earlier target with another
+// index can refute the channel.
 #pragma once
 
 #include <deque>
@@ -28,6 +29,7 @@ class UnnamedProductCheck {
   void add_channel_targets(FileSystem& file_system, const std::filesystem::path& output_path,
                            const std::vector<std::filesystem::path>& channel_directories);
   void try_next_candidate();
+  void try_next_successor();
 
   DiskTasks* tasks_;
   RemoteTree* remote_;
@@ -37,6 +39,8 @@ class UnnamedProductCheck {
   std::string product_key_;  ///< kUnknownProductKey, or the channel.
   Bytes installed_index_;
   std::deque<ContentReference> candidates_;
+  std::deque<std::string> successor_names_;
+  std::set<ShortHash> successor_hashes_;  ///< Of the requested version and the successors that were found.
   bool is_equal_ = false;
   bool has_other_index_ = false;
   bool can_refute_channel_ = false;

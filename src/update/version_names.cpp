@@ -59,30 +59,45 @@ std::string remove_numbers(std::string_view name) {
   return words;
 }
 
-/// Lowers each field of the part of `name` that `pattern` replaces.
-std::vector<std::string> list_lower_names(const std::string& name, const std::string& pattern) {
+/// One run of digits in a version number.
+struct NumberField {
+  std::string prefix;
+  uint64_t number = 0;
+  size_t width = 1;
+  std::string suffix;
+
+  [[nodiscard]] std::string format_name(uint64_t other_number, std::string_view other_suffix) const {
+    return fmt::format("{}{:0{}}{}", prefix, other_number, width, other_suffix);
+  }
+};
+
+/// Returns the fields of the part of `name` that `pattern` replaces, with the last one first.
+std::vector<NumberField> list_number_fields(const std::string& name, const std::string& pattern) {
   if (pattern == name) return {};
   const size_t begin = std::ranges::mismatch(name, pattern).in1 - name.begin();
-  const size_t end = std::min(name.find('/', begin), name.size());
-  std::vector<std::string> names;
-  for (size_t field_end = end; field_end > begin && names.size() < kMaxPrecedingNameCount;) {
+  std::vector<NumberField> fields;
+  for (size_t field_end = std::min(name.find('/', begin), name.size()); field_end > begin;) {
     const size_t last = name.find_last_of(kDigits, field_end - 1);
     if (last == std::string::npos || last < begin) break;
     const size_t first = name.find_last_not_of(kDigits, last) + 1;
-    uint64_t number = 0;
-    std::from_chars(&name[first], &name[last] + 1, number);
-    const size_t width = name[first] == '0' ? last + 1 - first : 0;
-    const auto add_name = [&](uint64_t distance, std::string_view suffix) {
-      names.push_back(fmt::format("{}{:0{}}{}", name.substr(0, first), number - distance,
-                                  std::max<size_t>(width, 1), suffix));
-    };
-    const std::string suffix = name.substr(last + 1);
-    for (uint64_t distance = 1; distance <= std::min(number, kMaxPrecedingDistance); ++distance)
-      add_name(distance, suffix);
-    // 2.0 can follow 1.1 to 1.9.
-    for (char digit = '9'; number > 0 && suffix.starts_with(".0") && digit > '0'; --digit)
-      add_name(1, fmt::format(".{}{}", digit, suffix.substr(2)));
+    fields.push_back(
+        {name.substr(0, first), 0, name[first] == '0' ? last + 1 - first : 1, name.substr(last + 1)});
+    std::from_chars(&name[first], &name[last] + 1, fields.back().number);
     field_end = first;
+  }
+  return fields;
+}
+
+std::vector<std::string> list_lower_names(const std::string& name, const std::string& pattern) {
+  std::vector<std::string> names;
+  for (const NumberField& field : list_number_fields(name, pattern)) {
+    if (names.size() >= kMaxPrecedingNameCount) break;
+    for (uint64_t distance = 1; distance <= std::min(field.number, kMaxPrecedingDistance); ++distance)
+      names.push_back(field.format_name(field.number - distance, field.suffix));
+    // 2.0 can follow 1.1 to 1.9.
+    for (char digit = '9'; field.number > 0 && field.suffix.starts_with(".0") && digit > '0'; --digit)
+      names.push_back(
+          field.format_name(field.number - 1, fmt::format(".{}{}", digit, field.suffix.substr(2))));
   }
   return names;
 }
@@ -100,6 +115,19 @@ std::string make_name_pattern(std::string_view name) {
 
 std::vector<std::string> list_preceding_names(const std::string& name) {
   return list_lower_names(name, make_name_pattern(name));
+}
+
+std::vector<std::string> list_succeeding_names(const std::string& name) {
+  std::vector<std::string> names;
+  std::string reset_name = name;  // The fields after the current one are 0, as 2.0 follows 1.9.
+  for (const NumberField& field : list_number_fields(name, make_name_pattern(name))) {
+    if (names.size() >= kMaxPrecedingNameCount) break;
+    const std::string suffix = reset_name.substr(name.size() - field.suffix.size());
+    for (uint64_t distance = 1; distance <= kMaxPrecedingDistance; ++distance)
+      names.push_back(field.format_name(field.number + distance, suffix));
+    reset_name = field.format_name(0, suffix);
+  }
+  return names;
 }
 
 std::vector<std::string> list_likely_base_names(const std::string& name) {

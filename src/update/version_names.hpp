@@ -43,6 +43,9 @@ bool have_separate_series(std::vector<std::string_view> names);
 /// Returns likely names of the versions before `name`, with the nearest first.
 std::vector<std::string> list_preceding_names(const std::string& name);
 
+/// Returns likely names of the versions after `name`, in ascending order.
+std::vector<std::string> list_succeeding_names(const std::string& name);
+
 /// Also lists names that are only numbered alike, such as "build-7" for "build-8", and "2.0" for "2.0-hotfix"
 /// or "2.0.1".
 std::vector<std::string> list_likely_base_names(const std::string& name);

@@ -510,6 +510,15 @@ TEST(ProductKeyTest, PrecedingNamesLowerEachFieldOfTheVersionNumber) {
   EXPECT_THAT(list_preceding_names("/game/moon"), testing::IsEmpty());
 }
 
+TEST(ProductKeyTest, SucceedingNamesResetTheLaterFields) {
+  EXPECT_THAT(list_succeeding_names("/440/v1.19/win"),
+              testing::ElementsAre("/440/v1.20/win", "/440/v1.21/win", "/440/v1.22/win", "/440/v1.23/win",
+                                   "/440/v2.0/win", "/440/v3.0/win", "/440/v4.0/win", "/440/v5.0/win"));
+  EXPECT_THAT(list_succeeding_names("/game/10.20.30"),
+              testing::IsSupersetOf({"/game/10.21.0", "/game/11.0.0"}));
+  EXPECT_THAT(list_succeeding_names("/game/moon"), testing::IsEmpty());
+}
+
 TEST(ProductKeyTest, LikelyBaseNamesIncludeThoseThatAreNumberedAlike) {
   EXPECT_EQ(list_likely_base_names("/game/build-8/linux").front(), "/game/build-7/linux");
   EXPECT_THAT(list_likely_base_names("/game/2.1-hotfix"), testing::IsSupersetOf({"/game/2.1", "/game/2.0"}));
