@@ -24,6 +24,6 @@ The epoch of a restore is now the median of the reported clocks. A clock that wa
 **Cost.** A new record type in store format 2, which `968c958` ignores. One file per name that has changed between two restores within an hour and is in the second backup.
 One stat per record less at each start.
 
-**Limit.** If a majority of the stores is restored or copied a third time before the router returns, the postponement is itself from the backup. No origin can then tell the lost record from its successor.
+**Limit.** [A third restore](third-restore-revives-lost-schedule.md).
 
 **Tests.** The case, and `LostRecordTest`.

@@ -14,6 +14,6 @@ A restored origin that waits for the others still takes the record once its own 
 
 **Cost.** An origin without a read quorum shows the earlier release time. It makes no scheduled release anyway.
 
-**Limit.** A lost unpublish is taken at once, because an origin that is cut off must learn a withdrawal.
+**Limit.** The unpublish of a name under embargo waits in the same way, but [not that of a public one](lagging-origin-takes-lost-unpublish.md).
 
 **Tests.** The case, and `LostRecordTest`.

@@ -41,7 +41,8 @@ LostRecordFilter::LostRecordFilter(const StoreRecords& loaded, RoutingAgent& rou
 }
 
 void LostRecordFilter::handle_record(const RecordPointer& record) {
-  if (!is_release(*record) && (follows_possible_loss(*record) || is_unknown_schedule(*record))) {
+  if (!is_release(*record) &&
+      (follows_possible_loss(*record) || is_unknown_schedule(*record) || is_unknown_cancellation(*record))) {
     deferred_records_.emplace(record->signature, record);
   } else {
     store_record_(record);
@@ -112,6 +113,14 @@ bool LostRecordFilter::is_unknown_schedule(const NameRecord& record) const {
   // An empty or old store does not know the last restore yet, but that one has followed the publish.
   return has_slot_after_restore(record.sequence_number, get_restore_epoch()) ||
          has_slot_after_restore(record.sequence_number, manifest->timestamp / 1'000'000);
+}
+
+bool LostRecordFilter::is_unknown_cancellation(const NameRecord& record) const {
+  const RecordSet& records = routing_->get_catalog().get_records(record.get_name());
+  const auto manifest = records.find_manifest({record.get_name()});
+  return std::holds_alternative<Tombstone>(record.change) && manifest && manifest->is_embargoed() &&
+         !records.covers_record(record) &&
+         has_slot_after_restore(record.sequence_number, get_epoch(record.sequence_number));
 }
 
 RecordPointer LostRecordFilter::find_current_record(const NameRecord& record) const {

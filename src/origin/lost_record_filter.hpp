@@ -37,6 +37,9 @@ class LostRecordFilter {
   /// Returns whether `record` is a schedule from after a restore that no log has. It may replace a change
   /// which this origin has missed.
   [[nodiscard]] bool is_unknown_schedule(const NameRecord& record) const;
+
+  /// The same for the unpublish of a name under embargo. That of a public name must not wait for a quorum.
+  [[nodiscard]] bool is_unknown_cancellation(const NameRecord& record) const;
   [[nodiscard]] RecordPointer find_current_record(const NameRecord& record) const;
   [[nodiscard]] uint64_t get_restore_epoch() const { return get_epoch(membership_->get_status().max_round); }
 

@@ -127,6 +127,27 @@ TEST_F(LostRecordTest, PostponementSurvivesAnOriginThatHasMissedIt) {
   expect_release_time(kPostponedTime);
 }
 
+TEST_F(LostRecordTest, PostponementSurvivesALostUnpublishAtAnOriginThatHasMissedIt) {
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  network.run_for(1s);
+  network.pause_node(router_host);
+  restore_stores();
+  cluster.stop_origin(2);
+  schedule_release(kPostponedTime, {0, 1});
+  start_origin_beside_router(2);
+  expect_release_time(kPostponedTime);
+}
+
+TEST_F(LostRecordTest, LostUnpublishReturnsIfTheNameHasNotChanged) {
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  network.run_for(1s);
+  network.pause_node(router_host);
+  restore_stores();
+  start_origin_beside_router(2);
+  EXPECT_THAT(resolve_name(kTestName, add_router(all_origins), {EmbargoPolicy::kAccept}),
+              has_error(ErrorCode::kNotFound, ""));
+}
+
 TEST_F(LostRecordTest, PostponementSurvivesTheLogOfARunThatOnlyTheRouterStillReaches) {
   pause_router_after_schedules();
   restore_stores();
