@@ -39,6 +39,9 @@ bool is_record_file_name(std::string_view file_name) {
                              [&](const char* extension) { return file_name.ends_with(extension); });
 }
 
+/// Release 968c958 does not list the other files, and would take a marker that counts them for lost records.
+bool is_counted_in_marker(const std::string& file_name) { return !file_name.ends_with(".restored"); }
+
 }  // namespace
 
 Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const Path& witness_directory) {
@@ -63,8 +66,8 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
   const auto file_names = list_record_files();
   RANKCAST_RETURN_IF_ERROR(file_names);
   const Digest new_fingerprint = compute_sha256(new_store_id.bytes);
-  const Result<int64_t> record_count_change =
-      restore_detector_.load_fingerprint(new_fingerprint, file_names->size());
+  const Result<int64_t> record_count_change = restore_detector_.load_fingerprint(
+      new_fingerprint, std::ranges::count_if(*file_names, is_counted_in_marker));
   RANKCAST_RETURN_IF_ERROR(record_count_change);
   if (!witness_directory.empty()) {
     witness_proof_ = restore_detector_.load_witness(
@@ -139,7 +142,7 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   for (const Path& directory : list_copy_directories())
     writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes); });
   const auto write_copies = [&] { return file_system_->run_concurrently(writes); };
-  const auto count_record = [&] { return replace_marker(is_new ? 1 : 0); };
+  const auto count_record = [&] { return replace_marker(is_new && is_counted_in_marker(file_name) ? 1 : 0); };
   const Result<> result =
       run_with_spare_files(write_copies, count_usable_spare_files(record, spare_use, is_new)).and_then([&] {
         return run_with_spare_files(count_record, kSpareFileCount);
@@ -149,7 +152,7 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
 }
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {
-  const auto count_removal = [this] { return replace_marker(-1); };
+  const auto count_removal = [&] { return replace_marker(is_counted_in_marker(file_name) ? -1 : 0); };
   const Result<> result =
       (has_record(file_name) ? run_with_spare_files(count_removal, kSpareFileCount) : Result<>{})
           .and_then(

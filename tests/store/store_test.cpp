@@ -135,6 +135,15 @@ TEST_F(StoreTest, FingerprintSurvivesPowerLossButNotARestoreOrADeletedRecord) {
   EXPECT_NE(load_fingerprint(), restored_fingerprint);
 }
 
+TEST_F(StoreTest, FingerprintDoesNotDependOnTheMarksOfRestoredRecords) {
+  const Digest fingerprint = open_store(1)->get_record_files().get_fingerprint();
+  ASSERT_TRUE(open_store(2)->get_record_files().write_record(RestoredRecord{}, SpareUse::kAllowed));
+  EXPECT_EQ(open_store(3)->get_record_files().load_records()->records.size(), 1);
+  for (const auto& directory : {get_record_directory(kDirectory), get_mirror_directory(kDirectory)})
+    ASSERT_TRUE(disk.remove_file(directory / get_record_file_name(RestoredRecord{})));
+  EXPECT_EQ(open_store(4)->get_record_files().get_fingerprint(), fingerprint);
+}
+
 TEST_F(StoreTest, WitnessOfALaterFingerprintAppliesToEverySpellingOfTheDirectory) {
   const StoreId store_id = Store::open(disk, kDirectory, {{1}}, "/")->get_id();
   const std::string link_path = "/rankcast-" + to_string(store_id);
