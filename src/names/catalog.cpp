@@ -158,11 +158,15 @@ void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck c
 
 void Catalog::add_unlogged_record(const NameRecord& record, SignatureCheck check) {
   const std::string& name = record.get_name();
-  if (get_records(name).covers_record(record) || get_records(name).has_replaced_lost_record(record) ||
-      !trust_store_.is_key_trusted(record.get_ordering_key(), name))
+  // Anyone can sign a sequence number for an old manifest, so an untrusted one counts as 0, as on a client.
+  const bool has_untrusted_number =
+      record.get_manifest() != nullptr && !trust_store_.is_key_trusted(record.get_ordering_key(), name);
+  CatalogEntry entry{.record = std::make_shared<const NameRecord>(
+                         has_untrusted_number ? NameRecord{.change = record.change} : record)};
+  const RecordSet& records = get_records(name);
+  if (records.covers_record(*entry.record) || records.has_replaced_lost_record(*entry.record) ||
+      !trust_store_.is_key_trusted(entry.record->get_ordering_key(), name) || !intern_record(entry, check))
     return;
-  CatalogEntry entry{.record = std::make_shared<const NameRecord>(record)};
-  if (!intern_record(entry, check)) return;
   add_record(names_.try_emplace(name).first, entry.record);
   has_unlogged_names_ = true;
   ++revision_;

@@ -84,6 +84,7 @@ class Catalog {
   bool add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
 
   /// Adds a committed record that no log has brought. No origin has checked it, so its key must be trusted.
+  /// A trusted manifest in the record of an untrusted key gets the sequence number 0.
   void add_unlogged_record(const NameRecord& record, SignatureCheck check = SignatureCheck::kRequired);
 
   /// Removes the names that only add_unlogged_record() has added.

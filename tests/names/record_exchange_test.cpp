@@ -75,6 +75,30 @@ TEST_F(RecordExchangeTest, AWithdrawalReachesRoutersThatMissedItAndSupersedesASt
   EXPECT_FALSE(has_manifest(edge));
 }
 
+TEST_F(RecordExchangeTest, UntrustedSignerKeepsATrustedManifestButReplacesNoRecord) {
+  const auto sign_with_untrusted_key = [](const NameChange& change) {
+    return sign_name_record(9, change, RecordStage::kCommitted, PrivateKey{{99}});
+  };
+  const RecordPointer withdrawal = make_withdrawal("/game/patch");
+  announce_record(origin, withdrawal);
+  run_for(1s);
+  block_link(origin_link);
+  run_for(3s);
+  const RecordPointer repeated = make_publication("/game/repeated", "repeated");
+  const Manifest untrusted = sign_manifest({.name = "/game/untrusted"}, PrivateKey{{99}});
+  get_agent(edge).add_stored_records(std::array{sign_with_untrusted_key(repeated->change),
+                                                sign_with_untrusted_key(publication->change),
+                                                sign_with_untrusted_key(untrusted)});
+  run_for(1s);
+  for (const HostId host : {edge, core}) {
+    const Catalog& catalog = get_agent(host).get_catalog();
+    EXPECT_NE(catalog.find_manifest(repeated->get_manifest()->content_id), nullptr);
+    EXPECT_EQ(catalog.get_records("/game/repeated").get_sequence_number(), 0);
+    EXPECT_EQ(*catalog.get_records("/game/patch").find_current_record(), *withdrawal);
+    EXPECT_EQ(catalog.get_name_count(), 2);
+  }
+}
+
 TEST_F(RecordExchangeTest, StoredNamesThatTheOriginsLackAreRevokedAndNeverSentToThem) {
   block_link(origin_link);
   run_for(3s);
