@@ -6,8 +6,13 @@ Case `restore_revives_count_of_retired_origin`, found by an independent model te
 
 **Cause.** The backup was from the addition of a fourth origin, and had the higher count that the origin had found. The option replaced the stored count only when it changed.
 
-**Fix.** A store that is a copy takes `--origin-count`, as an empty one does. The other origins still report a higher count if there is one.
+**Fix.** A copy returns to its `--origin-count` before it catches up, if it reaches an intact store and none of those reports a higher count.
 
-**Cost.** None. An origin without the option keeps the count of its backup.
+The first fix gave every copy its `--origin-count` at the start, like an empty store. A review found two ways in which that lost an acknowledged publish while the added origin was down.
+Three restored stores no longer waited for the intact fourth one. One restored store took its lower count for a retirement, and so trusted a snapshot that no witness showed.
+That exception now needs a change of the option.
 
-**Tests.** The case.
+**Cost.** If every store is restored from such a backup, nothing tells a retired origin from one that is down. They wait for it, until the operator retires it again.
+
+**Tests.** The case, and in `MembershipTest`: `RestoredMajorityKeepsTheCountOfAnAdditionWhileTheNewOriginIsDown`, `RestoreDuringAnAdditionDoesNotTrustASnapshot`,
+`RestoredStoresDropTheCountOfARetiredOriginBesideAnIntactOne` and `RestoredStoresThatAllCountARetiredOriginRetireItAgain`.

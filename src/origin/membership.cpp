@@ -44,7 +44,6 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   }
   durable_round_ = record_.max_round;
   is_new_store_ &= record_.max_round == 0;
-  const bool is_copy = record_.fingerprint != fingerprint_ && record_.max_round > 0;
   if (record_.fingerprint && (record_.fingerprint != fingerprint_ || !loaded.lost_files.empty())) {
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
@@ -54,8 +53,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   previous_origin_count_ = record_.origin_count;
   previous_configured_count_ = record_.configured_count;
-  // A backup can have a higher count from the addition of an origin that has been retired since.
-  if (configured_count > 0 && (configured_count != record_.configured_count || is_copy))
+  if (configured_count > 0 && configured_count != record_.configured_count)
     record_.origin_count = record_.configured_count = configured_count;
   write_record();
 }
@@ -141,6 +139,12 @@ void Membership::advance_replicated_version() {
 }
 
 void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t unix_time) {
+  if (has_outdated_count(reports)) {
+    spdlog::info("the intact origins count at most {} origins, which replaces the restored count of {}",
+                 record_.configured_count, record_.origin_count);
+    record_.origin_count = record_.configured_count;
+    return;  // The next read has this count in the origin's own report.
+  }
   size_t origin_count = get_origin_count(reports);
   if (std::ranges::any_of(reports,
                           [](const OriginReport& report) { return report.status.origin_count > 0; })) {
@@ -184,8 +188,9 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
     return intact_count - std::min({unproven_count, intact_count, (store_count - 1) / 2});
   };
   // The origins that have not restarted yet still count one that the operator has retired.
-  const bool reaches_all_remaining_origins =
-      record_.origin_count < previous_origin_count_ && reports.size() == record_.origin_count;
+  const bool reaches_all_remaining_origins = record_.configured_count != previous_configured_count_ &&
+                                             record_.origin_count < previous_origin_count_ &&
+                                             reports.size() == record_.origin_count;
   const size_t reliable_count =
       reaches_all_remaining_origins ? intact_count : count_reliable_stores(origin_count);
   // Either a report comes from every majority that has committed something, or no other store is left.
@@ -210,6 +215,19 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   is_restored_with_others_ = !record_.fingerprint && get_epoch(record_.max_round) > loaded_epoch &&
                              !has_known_quorum(reports, store_count);
   store_logs(origin_count);
+}
+
+bool Membership::has_outdated_count(std::span<const OriginReport> reports) const {
+  if (phase_ != Phase::kReadingLogs || record_.fingerprint || record_.configured_count == 0 ||
+      record_.origin_count <= record_.configured_count || record_.origin_count != previous_origin_count_ ||
+      reports.size() > record_.configured_count)
+    return false;
+  uint16_t intact_origin_count = 0;
+  for (const OriginReport& report : reports) {
+    if (report.status.state >= VoterState::kIntact)
+      intact_origin_count = std::max(intact_origin_count, report.status.origin_count);
+  }
+  return intact_origin_count > 0 && intact_origin_count <= record_.configured_count;
 }
 
 bool Membership::has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const {

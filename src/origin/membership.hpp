@@ -62,6 +62,10 @@ class Membership {
   /// Returns false if the network is new. A store of format 1 can be a backup from before later changes.
   [[nodiscard]] bool has_history(std::span<const OriginReport> reports) const;
 
+  /// Returns whether this store is a copy with a higher count than --origin-count, which no intact store in
+  /// `reports` has any more. Without such a store, the further origin may only be down.
+  [[nodiscard]] bool has_outdated_count(std::span<const OriginReport> reports) const;
+
   /// Returns whether a read quorum of the other stores that this one knew at its start is still intact.
   [[nodiscard]] bool has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const;
 

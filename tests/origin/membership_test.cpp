@@ -1,4 +1,6 @@
 // Catching up, starting a network, and the documented procedures that change the set of origins.
+#include <nlohmann/json.hpp>
+
 #include "tests/origin/origin_cluster.hpp"
 
 namespace rankcast::testbed {
@@ -26,6 +28,33 @@ class MembershipTest : public testing::Test {
       cluster.wipe_origin(index);
       origin.node->set_peers({cluster.get_endpoints({1 - index}).front().address}, 2);
     }
+  }
+
+  /// Adds the origin `origin_count` to that many others, which keep their option. Returns their backups.
+  std::vector<SimulatedFileSystem> back_up_during_addition(uint16_t origin_count) {
+    stop_origins({0, 1, 2, 3});
+    for (size_t index = 0; index <= origin_count; ++index) {
+      cluster.get_origin(index).options.origin_count = index < origin_count ? origin_count : origin_count + 1;
+      cluster.wipe_origin(index);
+      cluster.get_network().run_for(5s);
+    }
+    std::vector<SimulatedFileSystem> backups(origin_count);
+    for (size_t index = 0; index < origin_count; ++index) {
+      EXPECT_EQ(get_stored_count(index), origin_count + 1);
+      backups[index].copy_from(cluster.get_origin(index).disk);
+    }
+    return backups;
+  }
+
+  void restore_origin(size_t index, const SimulatedFileSystem& backup) {
+    cluster.stop_origin(index);
+    cluster.get_origin(index).disk.copy_from(backup);
+    cluster.restart_origin(index);
+    cluster.get_network().run_for(5s);
+  }
+
+  int get_stored_count(size_t index) {
+    return cluster.get_origin(index).node->get_status()["voting"]["origin_count"].get<int>();
   }
 
   bool is_voting(size_t index) { return cluster.get_metric(index, "rankcast_origin_voting") > 0; }
@@ -111,6 +140,57 @@ TEST_F(MembershipTest, RestoredMajorityWaitsForTheOnlyIntactStore) {
   expect_no_decision({0, 1, 2});
   cluster.restart_origin(3);
   expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, RestoredMajorityKeepsTheCountOfAnAdditionWhileTheNewOriginIsDown) {
+  const auto backups = back_up_during_addition(3);
+  ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {0, 1, 2}) restore_origin(index, backups[index]);
+  expect_no_decision({0, 1, 2});
+  cluster.restart_origin(3);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, RestoreDuringAnAdditionDoesNotTrustASnapshot) {
+  const auto backups = back_up_during_addition(3);
+  SimulatedFileSystem snapshot;
+  snapshot.copy_from(cluster.get_origin(1).disk, CopyKind::kSnapshot);
+  cluster.stop_origin(2);
+  ASSERT_THAT(cluster.publish_content(content, {0, 3}), is_success());
+  stop_origins({0, 1, 3});
+  cluster.get_origin(1).disk.copy_from(snapshot, CopyKind::kSnapshot);
+  restart_with_count({1, 2}, 3);
+  restore_origin(0, backups[0]);
+  expect_no_decision({0, 1, 2});
+  cluster.restart_origin(3);
+  expect_name_is_immutable_and_others_can_be_published({0, 1});
+}
+
+TEST_F(MembershipTest, RestoredStoresDropTheCountOfARetiredOriginBesideAnIntactOne) {
+  for (const uint16_t origin_count : {2, 3}) {
+    const auto backups = back_up_during_addition(origin_count);
+    const OriginIndexes indexes = origin_count == 2 ? OriginIndexes{0, 1} : OriginIndexes{0, 1, 2};
+    restart_with_count(indexes, origin_count + 1);
+    cluster.stop_origin(origin_count);
+    restart_with_count(indexes, origin_count);
+    ASSERT_THAT(cluster.publish_content(content, {0, 1}), is_success());
+    for (size_t index = 1; index < origin_count; ++index) cluster.stop_origin(index);
+    for (size_t index = 1; index < origin_count; ++index) restore_origin(index, backups[index]);
+    restart_with_count({1}, origin_count);
+    for (const size_t index : indexes) EXPECT_EQ(get_stored_count(index), origin_count);
+    expect_name_is_immutable_and_others_can_be_published({0, 1});
+  }
+}
+
+TEST_F(MembershipTest, RestoredStoresThatAllCountARetiredOriginRetireItAgain) {
+  const auto backups = back_up_during_addition(3);
+  stop_origins({0, 1, 2, 3});
+  for (const size_t index : {0, 1, 2}) restore_origin(index, backups[index]);
+  restart_with_count({0, 1, 2}, 4);
+  restart_with_count({0, 1, 2}, 3);
+  cluster.stop_origin(2);
+  EXPECT_THAT(cluster.publish_content(content, {0, 1}), is_success());
 }
 
 TEST_F(MembershipTest, ReplacedStoreThatReturnsDoesNotCountAsIntact) {
