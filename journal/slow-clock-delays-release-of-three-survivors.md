@@ -12,3 +12,6 @@ to tolerate one wrong clock.
 **Cost.** Two fast clocks among five release early if two further origins have been unreachable since the schedule was set, as in `968c958`.
 
 **Tests.** The case.
+
+**A related cost.** The clock of a stopped origin is extrapolated 0.1% slow, which is twice the kernel's largest frequency correction. Where the majority needs that clock, a release is 86 s late
+per day of the outage (computed). That is deliberate: without the margin, the drift of the one remaining clock could release early.

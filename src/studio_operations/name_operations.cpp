@@ -187,10 +187,12 @@ bool is_under_embargo(const RecordSet& records, const ContentReference& referenc
 /// A channel that has left the public target can return to it. A read that follows the report is exact,
 /// because every later `channel set` meets the accepted vote.
 Result<> recheck_channels(const PublisherContext& context, const ContentReference& reference,
-                          const RecordSet& records, std::set<std::string> channel_names) try {
+                          const RecordSet& records, std::set<std::string> channel_names,
+                          LiveChannelPolicy policy) try {
   channel_names.erase(reference.name);
-  if (records.find_manifest(reference) && !is_under_embargo(records, reference))
-    check_broken_channels(context, reference, records, std::move(channel_names), LiveChannelPolicy::kRefuse);
+  if (policy == LiveChannelPolicy::kRefuse && records.find_manifest(reference) &&
+      !is_under_embargo(records, reference))
+    check_broken_channels(context, reference, records, std::move(channel_names), policy);
   return {};
 } catch (const CommandError& error) {
   return make_error(error.get_code(), "{}", error.what());
@@ -228,8 +230,7 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
                                 std::inserter(unchecked_names, unchecked_names.end()));
     if (!unchecked_names.empty())
       return make_error(ErrorCode::kConflict, "a channel may point to {}", reference.name);
-    return policy == LiveChannelPolicy::kRefuse ? recheck_channels(context, reference, records, channel_names)
-                                                : Result<>{};
+    return recheck_channels(context, reference, records, channel_names, policy);
   };
   request.check_result = [&, check_result = request.check_result](const RecordSet& records) {
     // A channel that has only a scheduled switch has no record to withdraw.
