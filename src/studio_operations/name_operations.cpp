@@ -198,6 +198,14 @@ Result<> recheck_channels(const PublisherContext& context, const ContentReferenc
   return make_error(error.get_code(), "{}", error.what());
 }
 
+/// Returns `change`, unless it is the tombstone of a version in `records` that was never released.
+NameChange mark_cancellation(const PublisherContext& context, const ContentReference& reference,
+                             const RecordSet& records, const NameChange& change) {
+  const auto version = records.find_manifest(reference);
+  if (!version || !is_unreleased(*version) || !std::holds_alternative<Tombstone>(change)) return change;
+  return make_cancellation_tombstone(reference, *version, context.private_key);
+}
+
 /// The vote reports the channels that point to the name. It stops for new ones, and restarts after their
 /// check. It also stops if its first proposal would replace a tombstone. `target_records` receives the
 /// records that the vote replaces.
@@ -214,11 +222,8 @@ NameChangeOutcome withdraw_name(const PublisherContext& context, const ContentRe
       withdrawn_records = records;
       return make_error(ErrorCode::kConflict, "{} may have rollback deltas", reference.name);
     }
-    return choose_change(records).map([&](const NameChange& change) -> NameChange {
-      const auto version = records.find_manifest(reference);
-      if (!version || !is_unreleased(*version) || !std::holds_alternative<Tombstone>(change)) return change;
-      return make_cancellation_tombstone(reference, *version, context.private_key);
-    });
+    return choose_change(records).map(
+        [&](const NameChange& change) { return mark_cancellation(context, reference, records, change); });
   };
   request.proposer_options.check_channels = [&](const RecordSet& records,
                                                 const std::set<std::string>& channel_names) -> Result<> {
