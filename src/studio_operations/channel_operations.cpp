@@ -185,7 +185,9 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
                                                 const std::string& channel_name,
                                                 Duration max_history_timeout) {
+  const auto start_time = std::chrono::steady_clock::now();
   const RecordSet current = read_name(context, channel_name);
+  const Duration read_duration = std::chrono::steady_clock::now() - start_time;
   std::map<uint64_t, NameRecord> records;
   std::optional<NameRecord> scheduled_switch;
   const auto is_valid = [&](const NameRecord& record) {
@@ -197,7 +199,8 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
   };
   if (current.find_channel_pointer() != nullptr) add_record(*current.find_current_record());
   PublisherContext history_context = context;
-  history_context.timeout = std::min(context.timeout, max_history_timeout);
+  history_context.timeout =
+      std::min(context.timeout, std::min(context.timeout, max_history_timeout) + read_duration);
   const auto [all_replies, origins] = run_store_request(history_context, HistoryRequest{channel_name}, 1);
   for (const OriginReplies& replies : all_replies) {
     for (const NameRecord& record : replies.history) {

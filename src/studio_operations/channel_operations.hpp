@@ -26,7 +26,7 @@ struct ChannelChange {
 };
 
 /// Returns the oldest change first. `max_history_timeout` limits the wait for the histories of the named
-/// origins.
+/// origins. It grows by the duration of the preceding read, which measures their distance.
 std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
                                                 const std::string& channel_name,
                                                 Duration max_history_timeout = Duration::max());
