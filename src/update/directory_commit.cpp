@@ -133,6 +133,7 @@ Result<> DirectoryCommit::check_kept_files() {
         .value_or(FileStatus())
         .is_regular_file;
   };
+  bool has_kept_directory = false;
   size_t kept_count = 0;
   size_t missing_count = 0;
   for (const TreeEntry& entry : index_->files.get_entries()) {
@@ -146,8 +147,12 @@ Result<> DirectoryCommit::check_kept_files() {
     } else if (*status && (*status)->is_symbolic_link && (is_kept || !leads_to_file(entry))) {
       return make_mixed_versions_error(state_->get_output_path(),
                                        fmt::format("{} has since become a link", entry.get_path()));
+    } else if (is_kept && *status) {
+      has_kept_directory = true;
     }
   }
+  // The directory can be the mount point of a disk that is not mounted yet.
+  if (*marker && has_kept_directory) return {};
   // The other phases start or end without the marker, and one missing file does not show a removed output.
   const size_t min_count = phase_ == CommitPhase::kInstalling && !*marker ? 1 : 2;
   if (kept_count < min_count || missing_count < kept_count) return {};

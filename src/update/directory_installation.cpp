@@ -74,7 +74,7 @@ class DirectoryInstallation final : public Installation {
     record_partial_download(*state_, plan_, files);
     auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
-    SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *staged_ranges);
+    SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *staged_ranges);
     if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
       // With this cause, the caller erases the preload.
       if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
@@ -307,8 +307,7 @@ class DirectoryInstallation final : public Installation {
     const auto has_space = [this] {
       return find_staged_ranges(*file_system_, *locations_, index_->files, plan_, list_kept_names())
           .map([this](const std::vector<LocalRange>& ranges) {
-            SpaceCounter space =
-                count_required_space(*file_system_, *locations_, index_->files, plan_, ranges);
+            SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, ranges);
             return check_volume_space(*file_system_, space.get_volumes()).has_value();
           });
     };
@@ -326,7 +325,7 @@ class DirectoryInstallation final : public Installation {
     const auto resumable_ranges =
         find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(resumable_ranges);
-    SpaceCounter space = count_required_space(*file_system_, *locations_, files, plan_, *resumable_ranges);
+    SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *resumable_ranges);
     const bool shares_files =
         std::ranges::any_of(list_staged_entry_names(files, plan_),
                             [this](const std::string& name) { return deferred_names_.contains(name); });

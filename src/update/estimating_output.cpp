@@ -32,11 +32,18 @@ class TreeEstimator final : public TreeOutput {
     progress_ = {.size_bytes = tree.get_index().files.get_stream_size(),
                  .content_hash = tree.get_version_hash(),
                  .phase = OutputPhase::kScanning};
+    // The fetch repeats the downloads of the planner, such as the indexes of skipped versions.
+    planner_reads_.clear();
+    tree.get_fetcher().set_request_observer(
+        [this](const FrameRequest& request) { planner_reads_.emplace_back(*request.pack, request.range); });
     planner_.emplace(tasks, tree, *file_system_, output_path_, requested_name_);
     const auto handle_requests = [=, this, &tree, &tasks](std::vector<FrameRequest> requests) {
       if (!tree.is_plain_file())
         requests.push_back({&tree.get_pack(), get_footer_range(tree.get_pack().content->size_bytes)});
       if (!tree.lacks_key()) requests.push_back(tree.get_index_request());
+      for (const auto& [pack, range] : planner_reads_) {
+        if (!tree.get_fetcher().is_unavailable(pack)) requests.push_back({&pack, range});
+      }
       const auto count_bytes = [this, requests = std::move(requests)] { return count_generations(requests); };
       tasks.run_task(DiskQueue::kScanAndCommit, count_bytes, [=, this, &tree](TimePoint now) {
         progress_.download_bytes = download_bytes_;
@@ -74,6 +81,7 @@ class TreeEstimator final : public TreeOutput {
   std::string requested_name_;
   std::shared_ptr<PreloadStore> store_;
   std::optional<DownloadPlanner> planner_;
+  std::vector<std::pair<Pack, ByteRange>> planner_reads_;
   uint64_t download_bytes_ = 0;
   uint64_t total_bytes_ = 0;  ///< With the preloaded generations.
   FetchProgress progress_;

@@ -69,6 +69,12 @@ bool has_file_ancestor(const FileTable& files, std::string_view path) {
   return false;
 }
 
+bool has_retired_content(const TreeIndex& index, const std::string& path, const EntryContent& content) {
+  const FileTable& files = index.retired_files;
+  const std::optional<size_t> entry_index = files.find_entry(path);
+  return entry_index && content == get_listed_content(files, files.get_entries()[*entry_index]);
+}
+
 FileStatus get_target_status(FileSystem& file_system, const std::filesystem::path& path) {
   return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus());
 }
@@ -120,8 +126,8 @@ Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProd
     if (!is_ascii || recorded_paths.contains(convert_to_lower_case(path))) continue;
     const auto status = inspector.get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || file_system.is_mount_point(plan.root.path / path)) continue;
-    if (plan.root.relocated_directories.contains(path) ||
+    if (!*status || file_system.is_mount_point(plan.root.path / path) ||
+        plan.root.relocated_directories.contains(path) ||
         ((*status)->is_directory && own_directories.contains(convert_to_lower_case(path))))
       continue;
     // Any other link can lead to a directory that the player has moved.
@@ -132,12 +138,7 @@ Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProd
     if (!content && content.error().file_cause == FileErrorCause::kTransient)
       return tl::unexpected(content.error());
     if (!content) continue;
-    const FileTable& retired_files = index.retired_files;
-    const std::optional<size_t> retired_index = retired_files.find_entry(path);
-    const bool is_obsolete =
-        (*status)->is_directory ||
-        (retired_index &&
-         *content == get_listed_content(retired_files, retired_files.get_entries()[*retired_index]));
+    const bool is_obsolete = (*status)->is_directory || has_retired_content(index, path, *content);
     plan.removals.push_back(
         {.path = path,
          .reason = is_obsolete ? RemovalReason::kObsolete : RemovalReason::kDisplaced,

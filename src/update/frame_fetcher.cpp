@@ -42,6 +42,7 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
         std::move(completion));
     return;
   }
+  if (request_observer_) std::ranges::for_each(requests, request_observer_);
   requests_ = std::move(requests);
   handle_frame_ = std::move(handle_frame);
   completion_ = std::move(completion);

@@ -30,6 +30,11 @@ class FrameFetcher {
   void fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
                     DiskTasks::Completion completion);
 
+  /// `observer` receives the requests of each later batch.
+  void set_request_observer(std::function<void(const FrameRequest&)> observer) {
+    request_observer_ = std::move(observer);
+  }
+
   /// Requests the generations of `range` outside of any batch, and keeps them for the later batches.
   void prefetch_range(const Pack& pack, ByteRange range);
   void handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation);
@@ -60,6 +65,7 @@ class FrameFetcher {
 
   DiskTasks* tasks_;
   FetchOutputListener* listener_;
+  std::function<void(const FrameRequest&)> request_observer_;
   std::map<GenerationKey, Slot> slots_;
   std::set<ContentId> unavailable_contents_;
   size_t idle_slot_count_ = 0;  ///< Slots that only a later frame uses.

@@ -158,6 +158,7 @@ std::vector<VolumeSpace> LocalTree::compute_changed_space() const {
     if (!entries_[index_->files.get_entry_index(entry)].has_same_content)
       counter.add_entry(index_->file_hash ? root_.path.parent_path() : root_.path / entry.directory, entry);
   }
+  if (!index_->file_hash && !counter.get_volumes().empty()) counter.add_commit_state(root_.path, *index_);
   return counter.get_volumes();
 }
 

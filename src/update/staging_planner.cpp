@@ -218,8 +218,9 @@ Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, Stag
 }
 
 SpaceCounter count_required_space(FileSystem& file_system, const StagingLocations& locations,
-                                  const FileTable& files, const CommitPlan& plan,
+                                  const TreeIndex& tree_index, const CommitPlan& plan,
                                   std::span<const LocalRange> staged_ranges) {
+  const FileTable& files = tree_index.files;
   std::vector<std::filesystem::path> directories;
   for (LocationIndex index = 0; index <= plan.staging_directories.size(); ++index)
     directories.push_back(locations.get_location(plan, index).directory);
@@ -229,6 +230,7 @@ SpaceCounter count_required_space(FileSystem& file_system, const StagingLocation
     if (entry_plan.action == EntryAction::kInstall)
       counter.add_entry(directories[entry_plan.location_index], entry);
   }
+  if (!counter.get_volumes().empty()) counter.add_commit_state(directories.front(), tree_index);
   for (const auto& [entry_index, range] : staged_ranges) {
     const uint64_t size_bytes = files.get_entries()[entry_index].range.size_bytes;
     counter.subtract_file(directories[plan.entries[entry_index].location_index],

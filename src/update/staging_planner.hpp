@@ -23,7 +23,7 @@ Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, Stag
 
 /// Counts the space that the staged files and new directories still need.
 SpaceCounter count_required_space(FileSystem& file_system, const StagingLocations& locations,
-                                  const FileTable& files, const CommitPlan& plan,
+                                  const TreeIndex& tree_index, const CommitPlan& plan,
                                   std::span<const LocalRange> staged_ranges);
 
 /// Creates the empty files, and allocates the large files.

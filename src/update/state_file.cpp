@@ -45,10 +45,12 @@ Result<std::shared_ptr<File>> write_unsynced_state_file(FileSystem& file_system,
 Result<> write_state_file(FileSystem& file_system, const std::filesystem::path& path,
                           const BlockSource& write_fields) {
   const std::filesystem::path new_path = path.parent_path() / kTemporaryFileName;
-  RANKCAST_RETURN_IF_ERROR(
+  const Result<> result =
       write_unsynced_state_file(file_system, new_path, write_fields).and_then([](const auto& file) {
         return file->sync_data();
-      }));
+      });
+  if (!result) std::ignore = file_system.remove_file(new_path);
+  RANKCAST_RETURN_IF_ERROR(result);
   RANKCAST_RETURN_IF_ERROR(file_system.rename_file(new_path, path));
   RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
   return file_system.sync_directory(path.parent_path().parent_path());

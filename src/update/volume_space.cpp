@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace rankcast {
+namespace {
+
+/// What the commit log has for each entry, in addition to the index.
+constexpr uint64_t kLoggedEntryBytes = 20;
+
+/// Smaller state files are not counted, like the blocks that directories and the file system itself need.
+constexpr uint64_t kMinCountedStateBytes = uint64_t{64} << 10;
+
+}  // namespace
 
 uint64_t sum_required_bytes(std::span<const VolumeSpace> volumes) {
   uint64_t size_bytes = 0;
@@ -37,6 +46,16 @@ SpaceCounter::Volume& SpaceCounter::get_volume(const std::filesystem::path& dire
 void SpaceCounter::add_entry(const std::filesystem::path& directory, const TreeEntry& entry) {
   Volume& volume = get_volume(directory);
   volume.space.required_bytes += volume.round_size(is_file_type(entry.type) ? entry.range.size_bytes : 1);
+}
+
+// The log and its copy still exist when the record is written.
+void SpaceCounter::add_commit_state(const std::filesystem::path& directory, const TreeIndex& index) {
+  uint64_t index_bytes = 0;
+  write_tree_index(index, [&](ByteSpan block) { index_bytes += block.size(); });
+  const uint64_t log_bytes = index_bytes + (kLoggedEntryBytes * index.files.get_entries().size());
+  if ((2 * log_bytes) + index_bytes < kMinCountedStateBytes) return;
+  Volume& volume = get_volume(directory);
+  volume.space.required_bytes += (2 * volume.round_size(log_bytes)) + volume.round_size(index_bytes);
 }
 
 void SpaceCounter::subtract_file(const std::filesystem::path& directory, uint64_t size_bytes) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/file_system.hpp"
-#include "tree/file_table.hpp"
+#include "tree/tree_index.hpp"
 
 namespace rankcast {
 
@@ -25,6 +25,9 @@ class SpaceCounter {
   explicit SpaceCounter(FileSystem& file_system) : file_system_(&file_system) {}
 
   void add_entry(const std::filesystem::path& directory, const TreeEntry& entry);
+
+  /// Adds the log and the record that a commit of the directory with `index` writes.
+  void add_commit_state(const std::filesystem::path& directory, const TreeIndex& index);
 
   /// Credits a file that exists already, or that can be removed.
   void subtract_file(const std::filesystem::path& directory, uint64_t size_bytes);
