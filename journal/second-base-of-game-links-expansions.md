@@ -7,7 +7,7 @@ between them has dlc/1 as a second `--base` to reuse one of its archives.
 
 **Cause.** The hashes lead from `dlc/2` through the game to `dlc/1`, as they lead from `1.2` through `beta/1` to `1.0`.
 
-**Fix.** Of the several bases of an intermediate version, only the one with the smallest delta is its predecessor, whatever their order. A link through another one counts
+**Fix.** A version that has no program, or has dropped one, can be an expansion. Its link to one of the several bases of a version in between counts
 only if like names lead along it, or if the files agree as those of two branches do. The dropped paths do not count either, because they come through the same base.
 The record stores which hashes are secondary, so that `dlc/1` does not delete an installed `dlc/2`.
 
@@ -15,7 +15,8 @@ The record stores which hashes are secondary, so that `dlc/1` does not delete an
 |---|---|
 | A chain of like names for every indirect base | It keeps old files from `1.0` through `beta/1` to `1.2`, and a rollback does not have the names |
 | Ignoring the additional bases | The dropped paths then connect the two, unless their game is installed and has more files |
+| The base with the smallest delta as the predecessor | It was built; see [second-base-detaches-earlier-version.md](second-base-detaches-earlier-version.md) |
 
-**Cost.** A secondary link between dissimilar trees fetches the names of the bases. No format version changes. A game whose smallest delta is from `dlc/1` still links the expansions.
+**Cost.** A secondary link between dissimilar trees fetches the names of the bases. No format version changes. [A game under embargo](embargoed-second-base-links-expansions.md) still links the expansions.
 
 **Tests.** The case, `AdditionalBaseOfAGameDoesNotConnectItsExpansions` and `AdditionalBaseConnectsTheBranchesOfOneProduct`.

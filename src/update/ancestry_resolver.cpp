@@ -35,30 +35,21 @@ std::set<ShortHash> list_base_hashes(std::span<const BaseDelta> deltas) {
   return hashes;
 }
 
-/// Removes the direct bases, and the chain of predecessors of each, from `hashes`.
-void erase_primary_hashes(const RemoteTree& remote, std::set<ShortHash>& hashes) {
-  const std::vector<Ancestor>& ancestors = remote.get_ancestors();
-  for (const BaseDelta& direct_delta : remote.get_plan().deltas) {
-    for (ShortHash hash = direct_delta.base_hash; hashes.erase(hash) > 0;) {
-      const auto ancestor = std::ranges::find(ancestors, hash, &Ancestor::version_hash);
-      if (ancestor == ancestors.end() || ancestor->deltas.empty()) break;
-      hash = std::ranges::min(ancestor->deltas, {}, [](const BaseDelta& delta) {
-               return delta.range.size_bytes;
-             }).base_hash;
-    }
-  }
-}
-
 Ancestry make_ancestry(const RemoteTree& remote, bool has_plan) {
   const std::vector<BaseDelta>& deltas = remote.get_plan().deltas;
   Ancestry ancestry{
       .version_hash = identify_version(remote.get_index()).hash,
       .base_hashes = list_base_hashes(deltas),
       .has_indirect_bases = has_plan && (deltas.empty() || remote.get_footer().ancestor_frames)};
-  for (const Ancestor& ancestor : remote.get_ancestors())
-    ancestry.base_hashes.merge(list_base_hashes(ancestor.deltas));
-  ancestry.secondary_hashes = ancestry.base_hashes;
-  erase_primary_hashes(remote, ancestry.secondary_hashes);
+  const bool is_expansion = can_be_expansion(remote.get_index());
+  for (const Ancestor& ancestor : remote.get_ancestors()) {
+    const bool is_secondary = is_expansion && ancestor.deltas.size() > 1;
+    (is_secondary ? ancestry.secondary_hashes : ancestry.base_hashes)
+        .merge(list_base_hashes(ancestor.deltas));
+  }
+  std::erase_if(ancestry.secondary_hashes,
+                [&](const ShortHash& hash) { return ancestry.base_hashes.contains(hash); });
+  ancestry.base_hashes.insert(ancestry.secondary_hashes.begin(), ancestry.secondary_hashes.end());
   return ancestry;
 }
 

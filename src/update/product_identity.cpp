@@ -162,9 +162,9 @@ class FileOverlap {
            (has_dotted_pattern && has_changed_program() && has_substantial_bytes());
   }
 
-  /// Returns whether the version changes no program, and lacks the paths of most bytes of the product.
+  /// Returns whether the version shares no program, and lacks the paths of most bytes of the product.
   [[nodiscard]] bool abandons_product_paths() const {
-    return !has_changed_program() && installed_.common_bytes < installed_.size_bytes / 2;
+    return !has_common_program() && installed_.common_bytes < installed_.size_bytes / 2;
   }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.
@@ -348,6 +348,20 @@ bool has_own_dropped_paths(std::span<const ProductRecord> records, const Product
   return !has_other_base(records, record, index);
 }
 
+/// For linked versions whose names are only numbered alike. `has_common_suffix` holds if they differ only in
+/// numbers.
+bool resembles_suffixed_versions(const FileOverlap& overlap, BaseLink link, bool has_common_suffix) {
+  const bool has_common_files = overlap.has_common_executable() || overlap.has_common_majority();
+  const bool keeps_product =
+      has_common_files && overlap.keeps_or_updates_programs() && !overlap.discards_product();
+  if (has_common_suffix) {
+    return keeps_product || (link != BaseLink::kNone && overlap.has_most_paths_and_bytes() &&
+                             !overlap.has_program_in_one_tree());
+  }
+  return keeps_product &&
+         (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
+}
+
 /// The publisher has numbered `name` of `record` and the request as versions, and connected them with
 /// `--base`. The more the names differ, the more the files must agree.
 bool is_derived_from_name(std::span<const ProductRecord> records, const ProductRecord& record,
@@ -376,15 +390,8 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
       (!is_reversed && ((overlap.has_lineage() && has_own_dropped_paths(records, record, request, index)) ||
                         (has_common_pattern && overlap.has_common_history(record, index.retired_files))));
   if (has_common_pattern) return is_linked || (!is_reversed && overlap.has_partial_lineage());
-  if (!is_linked) return false;
-  const bool has_common_files = overlap.has_common_executable() || overlap.has_common_majority();
-  const bool keeps_product =
-      has_common_files && overlap.keeps_or_updates_programs() && !overlap.discards_product();
-  if (has_common_suffix)
-    return keeps_product || (link != BaseLink::kNone && overlap.has_most_paths_and_bytes() &&
-                             !overlap.has_program_in_one_tree());
-  return keeps_product && !is_reversed &&
-         (overlap.has_lineage() || (link == BaseLink::kDirect && overlap.has_common_majority()));
+  return is_linked && (has_common_suffix || !is_reversed) &&
+         resembles_suffixed_versions(overlap, link, has_common_suffix);
 }
 
 bool is_derived_version(std::span<const ProductRecord> records, const ProductRecord& record,
@@ -562,6 +569,11 @@ bool has_common_base(const ProductRecord& record, const std::string& version_nam
   }
   return has_common_retired_file && has_key_with_pattern(record, version_name) &&
          overlap.has_common_program() && overlap.has_substantial_bytes();
+}
+
+bool can_be_expansion(const TreeIndex& index) {
+  return std::ranges::none_of(index.files.get_entries(), is_program_entry) ||
+         std::ranges::any_of(index.retired_files.get_entries(), is_program_entry);
 }
 
 bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,

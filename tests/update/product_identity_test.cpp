@@ -318,17 +318,17 @@ TEST_F(ProductIdentityTest, PrecedingNamesReplaceAMissingBasesRecord) {
 }
 
 TEST_F(ProductIdentityTest, AdditionalBaseOfAGameDoesNotConnectItsExpansions) {
-  const auto make_game = [](const char* text) {
-    return Snapshot{{"game", make_program(text)}, {"world.pak", make_pak(1)}};
+  const auto make_game = [](const char* path, uint64_t seed) {
+    return Snapshot{{"game", make_program(std::to_string(seed))}, {path, make_pak(seed)}};
   };
   const Snapshot moon{{"moon.pak", make_pak(2)}};
   const Snapshot mars{{"mars.pak", make_pak(3)}};
   const Snapshot both{*moon.begin(), *mars.begin()};
-  const Version game = publish_product("/game/1", make_game("1"));
+  const Version game = publish_product("/game/1", make_game("world.pak", 1));
   const Version first = publish_product("/dlc/1", moon, {game});
   for (const std::vector<Version>& bases : {std::vector{game, first}, std::vector{first, game}}) {
     const Version second =
-        publish_product("/dlc/2", mars, {publish_product("/game/2", make_game("2"), bases)});
+        publish_product("/dlc/2", mars, {publish_product("/game/2", make_game("preview.pak", 2), bases)});
     for (const auto& [installed, requested] : {std::pair(first, second), std::pair(second, first)}) {
       remove_output();
       ASSERT_TRUE(install_version(installed));
@@ -350,7 +350,7 @@ TEST_F(ProductIdentityTest, AdditionalBaseConnectsTheBranchesOfOneProduct) {
 
 TEST_F(ProductIdentityTest, PacksWithOnceEqualPathsSeparateInEitherOrder) {
   const auto make_pack = [](std::string_view prefix, uint64_t seed) {
-    Snapshot files{{"uninstall.exe", make_text("a")}};
+    Snapshot files{{"license", make_text("a")}};
     for (uint64_t index = 0; index < 4; ++index)
       files[fmt::format("{}{}.pak", prefix, index)] = make_pak(10 * seed + index);
     return files;
