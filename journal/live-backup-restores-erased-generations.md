@@ -8,6 +8,9 @@ Case `live_backup_restores_erased_generations`, found by an independent model te
 
 **Fix.** It also erases the generations that no record, upload or vote names. In a network that has ever lost its history, a router may still return the record, so there `purge` does it.
 
-**Cost.** A `purge` without a prefix erases the holes of each partly withdrawn base again, and rewrites the second copy of its hash pages.
+In the first fix, every `purge` erased each hole again, with one call per generation, on the queue that also writes votes. Such calls took 0.45 s per 20 GiB of holes on ext4.
+One call now covers 8 MiB, and a run repeats the erasure of a content only after a failure.
 
-**Tests.** The case.
+**Cost.** The first `purge` without a prefix after a start erases the holes of each partly withdrawn base again, and rewrites the second copy of its hash pages.
+
+**Tests.** The case, `AliasTest.PurgeErasesRestoredGenerationsUntilItSucceedsOnce` and `AliasErasureTest`.

@@ -8,7 +8,7 @@
 namespace rankcast {
 
 void Inventory::load_records(const StoreRecords& loaded, std::set<ContentId> content_ids) {
-  contents_with_files_ = std::move(content_ids);
+  contents_with_files_ = contents_to_erase_ = std::move(content_ids);
   std::vector<std::pair<RecordPointer, bool>> committed_records;
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* upload = std::get_if<UploadRecord>(&loaded_record.record)) {
@@ -208,7 +208,9 @@ std::set<ContentId> Inventory::list_contents_without_votes() const {
 }
 
 void Inventory::erase_orphaned_generations() {
-  for (const ContentId& content_id : list_contents_without_votes()) erase_unused_generations(content_id);
+  for (const ContentId& content_id : list_contents_without_votes()) {
+    if (contents_to_erase_.erase(content_id) > 0) erase_unused_generations(content_id);
+  }
 }
 
 std::vector<Inventory::Removal> Inventory::plan_removals(const std::vector<Entry*>& entries) const {
@@ -271,7 +273,10 @@ void Inventory::erase_unused_generations(const ContentId& content_id) {
           });
         });
       },
-      [](TimePoint /*now*/, const Result<>& result) { log_store_error(result); });
+      [this, content_id](TimePoint /*now*/, const Result<>& result) {
+        if (!result) contents_to_erase_.insert(content_id);
+        log_store_error(result);
+      });
 }
 
 void Inventory::update_announcements() {

@@ -166,6 +166,9 @@ class Inventory {
   /// Tombstones and channel pointers, by reference and index of the change.
   std::map<std::pair<ContentReference, size_t>, RecordPointer> contentless_records_;
   std::set<ContentId> contents_with_files_;
+
+  /// The contents that may have orphaned generations: those of earlier runs, and those whose erasure failed.
+  std::set<ContentId> contents_to_erase_;
   std::set<ContentId> damaged_contents_;
   std::set<ContentId> stalled_contents_;
 };

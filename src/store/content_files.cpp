@@ -3,6 +3,12 @@
 #include "store/store_paths.hpp"
 
 namespace rankcast {
+namespace {
+
+/// Generations per File::erase_range() call: 8 MiB, which a file system without holes needs as a buffer.
+constexpr GenerationIndex kMaxErasedGenerationCount = 32;
+
+}  // namespace
 
 ContentFiles::ContentFiles(FileSystem& file_system, std::filesystem::path store_directory,
                            const Manifest& manifest)
@@ -41,9 +47,16 @@ Result<> ContentFiles::verify_generations(std::span<const GenerationIndex> index
 }
 
 Result<> ContentFiles::erase_other_generations(const GenerationSet& kept_generations) const {
-  for (GenerationIndex index = 0; index < layout_.get_data_generation_count(); ++index) {
-    if (!kept_generations.contains(index))
-      RANKCAST_RETURN_IF_ERROR(payload_file_->erase_range(locate_generation(index).second, kGenerationBytes));
+  const GenerationIndex data_count = layout_.get_data_generation_count();
+  for (GenerationIndex begin = 0; begin < data_count;) {
+    GenerationIndex end = begin;
+    while (end < data_count && end - begin < kMaxErasedGenerationCount && !kept_generations.contains(end))
+      ++end;
+    if (end > begin) {
+      RANKCAST_RETURN_IF_ERROR(
+          payload_file_->erase_range(locate_generation(begin).second, (end - begin) * kGenerationBytes));
+    }
+    begin = std::max(end, begin + 1);
   }
   return payload_file_->sync_data();
 }

@@ -1,4 +1,5 @@
 // After its own name is unpublished, a content keeps only the generations of its aliases.
+#include "store/content_files.hpp"
 #include "store/store_paths.hpp"
 #include "tests/origin/origin_cluster.hpp"
 
@@ -79,6 +80,47 @@ TEST_F(AliasTest, PartialContentIsReplicatedScrubbedAndRepaired) {
   corrupt_file(2, get_hash_pages_path(kStoreDirectory, manifest.content_id), 0);
   EXPECT_TRUE(wait_for_generations(2, kept));
   EXPECT_EQ(get_metric(2, "rankcast_origin_repairs_total"), 1);
+}
+
+TEST_F(AliasTest, PurgeErasesRestoredGenerationsUntilItSucceedsOnce) {
+  ASSERT_THAT(unpublish_name({kTestName}, {0}), is_success());
+  ASSERT_TRUE(wait_for_generations(2, kept));
+  stop_origin(2);
+  SimulatedFileSystem& disk = get_origin(2).disk;
+  ASSERT_THAT(disk.write_file(payload_path, content), is_success());
+  DiskFault fault = DiskFault::kIoError;
+  size_t operation_count = 0;
+  disk.set_fault_injector([&](DiskOperation operation, const std::filesystem::path& path) {
+    if (operation == DiskOperation::kRead || path != payload_path) return DiskFault::kNone;
+    ++operation_count;
+    return fault;
+  });
+  restart_origin(2);
+  ASSERT_TRUE(wait_until_voting(2));
+  ASSERT_THAT(purge_uploads(2), is_success());
+  EXPECT_GT(operation_count, 0);
+  fault = DiskFault::kNone;
+  ASSERT_THAT(purge_uploads(2), is_success());
+  EXPECT_TRUE(wait_for_generations(2, kept));
+  operation_count = 0;
+  ASSERT_THAT(purge_uploads(2), is_success());
+  EXPECT_EQ(operation_count, 0);
+  disk.set_fault_injector({});
+}
+
+TEST(AliasErasureTest, LongRangesEndAtTheKeptGenerations) {
+  constexpr GenerationIndex kGenerationCount = 70;
+  OriginCluster cluster(2);
+  Bytes content = make_content((kGenerationCount * kGenerationBytes) - 5);
+  const Manifest manifest = cluster.publish_content(content, {0, 1}).value();
+  SimulatedFileSystem& disk = cluster.get_origin(0).disk;
+  const GenerationSet kept{{32, 33}, {66, 67}};
+  const auto files = ContentFiles::open(disk, kStoreDirectory, manifest, OpenMode::kReadWrite);
+  ASSERT_THAT(files.value().erase_other_generations(kept), is_success());
+  for (size_t offset = 0; offset < content.size(); ++offset) {
+    if (const size_t index = offset / kGenerationBytes; index != 32 && index != 66) content[offset] = 0;
+  }
+  EXPECT_TRUE(disk.read_file(get_payload_path(kStoreDirectory, manifest.content_id)) == content);
 }
 
 TEST_F(AliasTest, PublishingTheContentAgainRestoresIt) {
