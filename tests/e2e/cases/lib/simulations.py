@@ -1,10 +1,10 @@
-"""Runs GoogleTest simulations of the build with seeds that their suites do not reach by default."""
+"""Runs simulations of the build with seeds that the test suites do not reach by default."""
 
 import os
 import re
 import subprocess
 
-from harness import require_condition
+from harness import report_result, require_condition
 
 
 def run_simulations(binary, program_name, test_names, **environment):
@@ -22,3 +22,13 @@ def run_simulations(binary, program_name, test_names, **environment):
         f"expected {len(test_names)} tests to run, but {program_name} exited {run.returncode}: {run.stderr}",
     )
     return run.stdout
+
+
+def report_timing_sweep(binary, seed, timing_count):
+    """Ends the case with the result of the `degraded` scenario of `seed` in `timing_count` timings."""
+    arguments = [f"--first-seed={seed}", "--seeds=1", "--scenario=degraded", f"--timings={timing_count}"]
+    arguments.append(f"--threads={len(os.sched_getaffinity(0))}")
+    run = subprocess.run(
+        [binary.with_name("rankcast-testbed"), "check", *arguments], capture_output=True, text=True
+    )
+    report_result(run.returncode == 0, run.stdout.splitlines()[-1])

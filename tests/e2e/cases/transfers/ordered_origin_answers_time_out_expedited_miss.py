@@ -7,15 +7,8 @@ With fewer than 16 cores, it needs CASE_TIMEOUT_S=600.
 Expected: no timing of the seed has a violation. CONTROL=1 runs only the first timing.
 """
 
-import os
-import subprocess
-
-from harness import create_network, report_result
+from harness import create_network
 from operations import IS_CONTROL
+from simulations import report_timing_sweep
 
-testbed = create_network().binary.with_name("rankcast-testbed")
-timing_count = 1 if IS_CONTROL else 600
-arguments = ["--first-seed=8004632", "--seeds=1", "--scenario=degraded", f"--timings={timing_count}"]
-run = subprocess.run([testbed, "check", *arguments, f"--threads={len(os.sched_getaffinity(0))}"],
-                     capture_output=True, text=True)
-report_result(run.returncode == 0, run.stdout.splitlines()[-1])
+report_timing_sweep(create_network().binary, 8004632, 1 if IS_CONTROL else 600)
