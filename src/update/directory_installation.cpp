@@ -71,7 +71,6 @@ class DirectoryInstallation final : public Installation {
     }
     RANKCAST_RETURN_IF_ERROR(make_room_beside_partial_downloads());
     RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
-    record_partial_download(*state_, plan_, files);
     auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
     SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *staged_ranges);
@@ -80,6 +79,7 @@ class DirectoryInstallation final : public Installation {
       if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
       return tl::unexpected(result.error());
     }
+    record_partial_download(*state_, plan_, files);
     RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*confined_file_system_, *locations_, files, plan_));
     return staged_ranges;
   }
@@ -276,13 +276,23 @@ class DirectoryInstallation final : public Installation {
                       plan.name, output_path_.string(), plan_.name);
   }
 
+  /// A file can be staged in an ancestor of its `path`, which it must not keep from being removed.
+  [[nodiscard]] bool is_under_removal(std::string_view path) const {
+    while (!(path = get_parent_path(path)).empty()) {
+      if (std::ranges::binary_search(plan_.removals, path, std::greater(), &Removal::path)) return true;
+    }
+    return false;
+  }
+
   /// Returns the partial downloads of this product, and sets `other_download_names_`.
   std::vector<PartialDownload> take_own_downloads() {
     std::vector<PartialDownload> downloads = read_partial_downloads(*state_);
     other_download_names_.clear();
     std::erase_if(downloads, [this](const PartialDownload& download) {
       if (!is_other_product_download(download, products_, index_->files)) return false;
-      for (const auto& [path, name] : download.files) other_download_names_.insert(name);
+      for (const auto& [path, name] : download.files) {
+        if (!is_under_removal(path)) other_download_names_.insert(name);
+      }
       return true;
     });
     if (other_download_names_.empty()) return downloads;

@@ -21,7 +21,10 @@ class FileInstallation final : public Installation {
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     staged_size_bytes_.reset();
-    if (local.get_entry(0).has_same_content) return {};
+    if (local.get_entry(0).has_same_content) {
+      remove_spool();
+      return {};
+    }
     const uint64_t size_bytes = staged_size_bytes_.emplace(local.get_index().files.get_stream_size());
     while (true) {
       const auto staged_bytes = staging_->prepare_data_file(size_bytes);

@@ -90,6 +90,7 @@ class FormatDispatcher final : public FileOutput {
 
  private:
   void select_output(FetchOutput& output, TimePoint now) {
+    if (&output != outputs_.tree.get() && outputs_.prepare_plain) outputs_.prepare_plain();
     output_ = &output;
     output.begin_content(now, manifest_, *listener_);
   }

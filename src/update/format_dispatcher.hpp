@@ -19,6 +19,9 @@ struct FormatOutputs {
       begin_plain_rollback;
   uint64_t min_plain_rollback_bytes = 0;  ///< The smallest plain file for `begin_plain_rollback`.
 
+  /// If it is set, it is called before each content begins in `plain`.
+  std::function<void()> prepare_plain;
+
   /// Sets `tree`, and lets it update a large file at `output_path` to a plain one. It blocks.
   void set_updating_tree(const std::shared_ptr<TreeOutput>& output, FileSystem& file_system,
                          const std::filesystem::path& output_path);

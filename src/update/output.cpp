@@ -152,6 +152,10 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   FormatOutputs outputs{staging.map(make_plain_output), nullptr,
                         std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
   outputs.set_updating_tree(installer, file_system, path);
+  // A plain file reads no deltas, and can need their space.
+  outputs.prepare_plain = [&file_system, path] {
+    remove_spool_file(file_system, StateDirectory::find_path(file_system, path) / kSpoolFileName);
+  };
   if (options.defers_commit) {
     outputs.defer_plain_commit = [&file_system, path, staging, source, options](const Manifest& manifest) {
       return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash,

@@ -44,6 +44,8 @@ SpaceCounter::Volume& SpaceCounter::get_volume(const std::filesystem::path& dire
 }
 
 void SpaceCounter::add_entry(const std::filesystem::path& directory, const TreeEntry& entry) {
+  if (entry.range.size_bytes > 0)
+    download_record_bytes_ += entry.get_path().size() + sizeof(uint16_t) + kShortHashBytes;
   Volume& volume = get_volume(directory);
   volume.space.required_bytes += volume.round_size(is_file_type(entry.type) ? entry.range.size_bytes : 1);
 }
@@ -53,9 +55,10 @@ void SpaceCounter::add_commit_state(const std::filesystem::path& directory, cons
   uint64_t index_bytes = 0;
   write_tree_index(index, [&](ByteSpan block) { index_bytes += block.size(); });
   const uint64_t log_bytes = index_bytes + (kLoggedEntryBytes * index.files.get_entries().size());
-  if ((2 * log_bytes) + index_bytes < kMinCountedStateBytes) return;
+  if ((2 * log_bytes) + index_bytes + download_record_bytes_ < kMinCountedStateBytes) return;
   Volume& volume = get_volume(directory);
-  volume.space.required_bytes += (2 * volume.round_size(log_bytes)) + volume.round_size(index_bytes);
+  volume.space.required_bytes += (2 * volume.round_size(log_bytes)) + volume.round_size(index_bytes) +
+                                 volume.round_size(download_record_bytes_);
 }
 
 void SpaceCounter::subtract_file(const std::filesystem::path& directory, uint64_t size_bytes) {

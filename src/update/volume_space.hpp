@@ -26,7 +26,8 @@ class SpaceCounter {
 
   void add_entry(const std::filesystem::path& directory, const TreeEntry& entry);
 
-  /// Adds the log and the record that a commit of the directory with `index` writes.
+  /// Adds the log and the records that an update of the directory with `index` writes. It follows
+  /// add_entry().
   void add_commit_state(const std::filesystem::path& directory, const TreeIndex& index);
 
   /// Credits a file that exists already, or that can be removed.
@@ -46,6 +47,7 @@ class SpaceCounter {
   Volume& get_volume(const std::filesystem::path& directory);
 
   FileSystem* file_system_;
+  uint64_t download_record_bytes_ = 0;  ///< See record_partial_download().
   std::map<uint64_t, Volume> volumes_;
   std::map<std::filesystem::path, Volume*> directory_volumes_;
 };

@@ -1,0 +1,13 @@
+# `--estimate` omitted the record of the download
+
+Case `estimate_omits_partial_download_record`, found by an independent model tester (review of the fixes).
+
+**Symptom.** With 2,500 changed files, a fetch exited 6 although the disk had 100 kB more than `disk_bytes`.
+
+**Cause.** The fetch wrote [`partial-HASH`](current-expansion-erases-partial-update.md) before its space check, and the estimate did not count that file.
+
+**Fix.** Both count it [with the log](space-check-omits-commit-log.md), and the fetch writes it after the check.
+
+**Cost.** After a refusal for space, a partial download has no record, so the fetch of another product erases it.
+
+**Tests.** The case.
