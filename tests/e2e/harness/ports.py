@@ -1,5 +1,7 @@
 """Listen addresses for daemons that tests restart."""
 import contextlib
+import itertools
+import os
 import secrets
 import socket
 
@@ -7,9 +9,16 @@ import socket
 NON_EPHEMERAL_PORTS = range(10_000, 32_768)
 
 
+# A probe sees neither a daemon that is down nor one in another namespace. So each pytest worker has its own
+# ports, and uses them in a cycle. The random start separates concurrent pytest runs.
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+WORKER_PORTS = NON_EPHEMERAL_PORTS[WORKER_INDEX % WORKER_COUNT::WORKER_COUNT]
+port_cycle = itertools.islice(itertools.cycle(WORKER_PORTS), secrets.randbelow(len(WORKER_PORTS)), None)
+
+
 def find_free_address():
-    for _ in range(100):
-        port = secrets.choice(NON_EPHEMERAL_PORTS)
+    for port in itertools.islice(port_cycle, 100):
         with contextlib.suppress(OSError):
             for socket_type in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
                 with socket.socket(type=socket_type) as probe:
