@@ -8,6 +8,6 @@ Case `repacked_version_detaches_other_channel`, found by an independent model te
 
 **Fix.** Any common program prevents the split.
 
-**Cost.** Two packs with a common program and once equal paths stay one product. They equal a game with an unchanged engine, whose updates by channel must replace it.
+**Cost.** Two packs with a common program and once equal paths [stay one product](packs-with-common-program-delete-each-other.md). They equal a game with an unchanged engine, whose updates by channel must replace it.
 
 **Tests.** The case.

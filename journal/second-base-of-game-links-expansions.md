@@ -7,7 +7,7 @@ between them has dlc/1 as a second `--base` to reuse one of its archives.
 
 **Cause.** The hashes lead from `dlc/2` through the game to `dlc/1`, as they lead from `1.2` through `beta/1` to `1.0`.
 
-**Fix.** A version that has no program, or has dropped one, can be an expansion. Its link to one of the several bases of a version in between counts
+**Fix.** A version that shares no program with the installed one, or has dropped one, can be an expansion. A link through one of the several bases of a version in between counts
 only if like names lead along it, or if the files agree as those of two branches do. The dropped paths do not count either, because they come through the same base.
 The record stores which hashes are secondary, so that `dlc/1` does not delete an installed `dlc/2`.
 

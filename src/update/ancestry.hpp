@@ -18,8 +18,8 @@ struct Ancestry {
   ShortHash version_hash{};         ///< See VersionIdentity.
   std::set<ShortHash> base_hashes;  ///< Of the direct and indirect bases.
 
-  /// For a version that can be an expansion: those of `base_hashes` that are only one of several bases of
-  /// another version. That can be its game, which reuses data of an earlier expansion.
+  /// Those of `base_hashes` that are only one of several bases of another version. That can be the game of an
+  /// expansion, which reuses data of an earlier expansion.
   std::set<ShortHash> secondary_hashes;
 
   /// False if release 3e2d03f has published the version, or an earlier release has installed or preloaded it.

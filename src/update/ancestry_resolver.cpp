@@ -41,9 +41,8 @@ Ancestry make_ancestry(const RemoteTree& remote, bool has_plan) {
       .version_hash = identify_version(remote.get_index()).hash,
       .base_hashes = list_base_hashes(deltas),
       .has_indirect_bases = has_plan && (deltas.empty() || remote.get_footer().ancestor_frames)};
-  const bool is_expansion = can_be_expansion(remote.get_index());
   for (const Ancestor& ancestor : remote.get_ancestors()) {
-    const bool is_secondary = is_expansion && ancestor.deltas.size() > 1;
+    const bool is_secondary = ancestor.deltas.size() > 1;
     (is_secondary ? ancestry.secondary_hashes : ancestry.base_hashes)
         .merge(list_base_hashes(ancestor.deltas));
   }

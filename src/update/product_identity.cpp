@@ -280,13 +280,19 @@ enum class BaseLink : uint8_t {
   kSecondary,  ///< Without such a common base; see Ancestry::secondary_hashes.
 };
 
+/// Returns whether the two share no program, or the version has dropped one.
+bool can_be_expansions(const ProductRecord& record, const TreeIndex& index) {
+  return std::ranges::any_of(index.retired_files.get_entries(), is_program_entry) ||
+         !FileOverlap(record, index).has_common_program();
+}
+
 /// For BaseLink::kBranch, `accepts_base` must hold for the name of the common base.
-BaseLink find_base_link(const ProductRecord& record, const ProductRequest& request,
+BaseLink find_base_link(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index,
                         const std::function<bool(const std::string&)>& accepts_base) {
   const std::optional<Ancestry> installed = find_ancestry(record);
   if (!installed || !request.ancestry) return BaseLink::kNone;
   const Ancestry& version = *request.ancestry;
-  const bool is_secondary = version.is_secondary_relative(*installed);
+  const bool is_secondary = version.is_secondary_relative(*installed) && can_be_expansions(record, index);
   if (version.is_direct_relative(*installed) && !is_secondary) return BaseLink::kDirect;
   if (std::ranges::any_of(version.named_bases, [&](const NamedBase& base) {
         return installed->contains_version(base.version_hash) && accepts_base(base.name);
@@ -370,7 +376,7 @@ bool is_derived_from_name(std::span<const ProductRecord> records, const ProductR
   const FileOverlap overlap(record, index);
   const bool has_common_pattern = have_common_pattern(version_name, name);
   const bool has_common_suffix = !has_common_pattern && differ_only_in_numbers(version_name, name);
-  BaseLink link = find_base_link(record, request, [&](const std::string& base_name) {
+  BaseLink link = find_base_link(record, request, index, [&](const std::string& base_name) {
     return has_common_suffix ? differ_only_in_numbers(version_name, base_name)
                              : are_numbered_alike(version_name, base_name);
   });
@@ -527,8 +533,8 @@ bool is_requested_product(const ProductRecord& record, const ProductRequest& req
 
 bool inherits_confirmations(const ProductRecord& record, const ProductRequest& request,
                             const TreeIndex& index) {
-  const BaseLink link =
-      find_base_link(record, request, [&](const std::string& name) { return record.keys.contains(name); });
+  const BaseLink link = find_base_link(record, request, index,
+                                       [&](const std::string& name) { return record.keys.contains(name); });
   return !FileOverlap(record, index).can_be_placeholders(link != BaseLink::kNone) ||
          std::ranges::any_of(record.keys, [&](const std::string& key) {
            return has_confirmed_name(record, key) &&
@@ -569,11 +575,6 @@ bool has_common_base(const ProductRecord& record, const std::string& version_nam
   }
   return has_common_retired_file && has_key_with_pattern(record, version_name) &&
          overlap.has_common_program() && overlap.has_substantial_bytes();
-}
-
-bool can_be_expansion(const TreeIndex& index) {
-  return std::ranges::none_of(index.files.get_entries(), is_program_entry) ||
-         std::ranges::any_of(index.retired_files.get_entries(), is_program_entry);
 }
 
 bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,
