@@ -1,4 +1,4 @@
-# A repacked version detached the other channel
+# A repacked version detached the other channel (open)
 
 Case `repacked_version_detaches_other_channel`, found by an independent model tester (a third review of the chain of bases).
 
@@ -6,8 +6,7 @@ Case `repacked_version_detaches_other_channel`, found by an independent model te
 
 **Cause.** A regression of [the split of language packs](translation-with-base-merges-language-packs.md), which only a changed program prevented, so that it also covered packs with a common uninstaller.
 
-**Fix.** Any common program prevents the split.
+**Not fixed.** Letting any common program prevent the split was built, and passed this case. [Packs with a common uninstaller](packs-with-common-program-delete-each-other.md) then deleted
+each other, which is the greater harm, so it was undone. The size of the program cannot decide, because the stock executable of an engine is small too. 968c958 passes the case.
 
-**Cost.** Two packs with a common program and once equal paths [stay one product](packs-with-common-program-delete-each-other.md). They equal a game with an unchanged engine, whose updates by channel must replace it.
-
-**Tests.** The case.
+**Tests.** The case, which is expected to fail.

@@ -162,9 +162,9 @@ class FileOverlap {
            (has_dotted_pattern && has_changed_program() && has_substantial_bytes());
   }
 
-  /// Returns whether the version shares no program, and lacks the paths of most bytes of the product.
+  /// Returns whether the version changes no program, and lacks the paths of most bytes of the product.
   [[nodiscard]] bool abandons_product_paths() const {
-    return !has_common_program() && installed_.common_bytes < installed_.size_bytes / 2;
+    return !has_changed_program() && installed_.common_bytes < installed_.size_bytes / 2;
   }
 
   /// An index lists only the paths that the last few versions on its branch have dropped.

@@ -92,8 +92,15 @@ std::vector<std::string> list_lower_names(const std::string& name, const std::st
   std::vector<std::string> names;
   for (const NumberField& field : list_number_fields(name, pattern)) {
     if (names.size() >= kMaxPrecedingNameCount) break;
-    for (uint64_t distance = 1; distance <= std::min(field.number, kMaxPrecedingDistance); ++distance)
+    for (uint64_t distance = 1; distance <= std::min(field.number, kMaxPrecedingDistance); ++distance) {
       names.push_back(field.format_name(field.number - distance, field.suffix));
+      // 10 can follow 09 as well as 9.
+      NumberField padded_field = field;
+      padded_field.width = std::max(field.width, std::to_string(field.number).size());
+      if (std::string padded_name = padded_field.format_name(field.number - distance, field.suffix);
+          padded_name != names.back())
+        names.push_back(std::move(padded_name));
+    }
     // 2.0 can follow 1.1 to 1.9.
     for (char digit = '9'; field.number > 0 && field.suffix.starts_with(".0") && digit > '0'; --digit)
       names.push_back(

@@ -350,7 +350,7 @@ TEST_F(ProductIdentityTest, AdditionalBaseConnectsTheBranchesOfOneProduct) {
 
 TEST_F(ProductIdentityTest, PacksWithOnceEqualPathsSeparateInEitherOrder) {
   const auto make_pack = [](std::string_view prefix, uint64_t seed) {
-    Snapshot files{{"license", make_text("a")}};
+    Snapshot files{{"uninstall.exe", make_text("a")}};
     for (uint64_t index = 0; index < 4; ++index)
       files[fmt::format("{}{}.pak", prefix, index)] = make_pak(10 * seed + index);
     return files;
@@ -507,6 +507,7 @@ TEST(ProductKeyTest, PrecedingNamesLowerEachFieldOfTheVersionNumber) {
               testing::ElementsAre("/game/v1/linux", "/game/v0/linux"));
   EXPECT_THAT(list_preceding_names("/440/2.0"), testing::IsSupersetOf({"/440/1.0", "/440/1.9", "/440/1.1"}));
   EXPECT_EQ(list_preceding_names("/game/2027-01-08").front(), "/game/2027-01-07");
+  EXPECT_THAT(list_preceding_names("/game/26.10"), testing::IsSupersetOf({"/game/26.9", "/game/26.09"}));
   EXPECT_THAT(list_preceding_names("/game/moon"), testing::IsEmpty());
 }
 
