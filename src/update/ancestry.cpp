@@ -6,6 +6,9 @@
 namespace rankcast {
 namespace {
 
+constexpr uint64_t kIndirectBasesFlag = 1;
+constexpr uint64_t kDroppedProgramFlag = 2;
+
 /// Precedes Ancestry::secondary_hashes in the text, unless there are none.
 constexpr char kSecondaryHashesSeparator = '+';
 
@@ -44,7 +47,8 @@ const NamedBase* Ancestry::find_foreign_base(std::string_view version_name) cons
 std::string format_ancestry(const Ancestry& ancestry) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  writer.write_varint(ancestry.has_indirect_bases ? 1 : 0);
+  writer.write_varint((ancestry.has_indirect_bases ? kIndirectBasesFlag : 0) |
+                      (ancestry.has_dropped_program ? kDroppedProgramFlag : 0));
   writer.write_bytes(ancestry.version_hash);
   std::string text = format_hex(bytes) + format_hash_set(ancestry.base_hashes);
   if (ancestry.secondary_hashes.empty()) return text;
@@ -55,7 +59,9 @@ std::optional<Ancestry> parse_ancestry(std::string_view text) {
   const size_t separator_offset = text.find(kSecondaryHashesSeparator);
   const Bytes bytes = parse_hex(text.substr(0, separator_offset)).value_or(Bytes());
   ByteReader reader(bytes);
-  Ancestry ancestry{.has_indirect_bases = reader.read_varint(1) == 1};
+  const uint64_t flags = reader.read_varint(kIndirectBasesFlag | kDroppedProgramFlag);
+  Ancestry ancestry{.has_indirect_bases = (flags & kIndirectBasesFlag) != 0,
+                    .has_dropped_program = (flags & kDroppedProgramFlag) != 0};
   ancestry.version_hash = reader.read_array<kShortHashBytes>();
   ancestry.base_hashes = read_hash_set(reader);
   if (separator_offset != std::string_view::npos) {

@@ -25,6 +25,9 @@ struct Ancestry {
   /// False if release 3e2d03f has published the version, or an earlier release has installed or preloaded it.
   bool has_indirect_bases = false;
 
+  /// See has_retired_program(). A record has the retired paths without their types.
+  bool has_dropped_program = false;
+
   /// The nearest are first. They end at each base that is not numbered like the version, and are not stored.
   std::vector<NamedBase> named_bases;
 

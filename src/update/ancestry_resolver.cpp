@@ -37,10 +37,10 @@ std::set<ShortHash> list_base_hashes(std::span<const BaseDelta> deltas) {
 
 Ancestry make_ancestry(const RemoteTree& remote, bool has_plan) {
   const std::vector<BaseDelta>& deltas = remote.get_plan().deltas;
-  Ancestry ancestry{
-      .version_hash = identify_version(remote.get_index()).hash,
-      .base_hashes = list_base_hashes(deltas),
-      .has_indirect_bases = has_plan && (deltas.empty() || remote.get_footer().ancestor_frames)};
+  Ancestry ancestry{.version_hash = identify_version(remote.get_index()).hash,
+                    .base_hashes = list_base_hashes(deltas),
+                    .has_indirect_bases = has_plan && (deltas.empty() || remote.get_footer().ancestor_frames),
+                    .has_dropped_program = has_retired_program(remote.get_index())};
   for (const Ancestor& ancestor : remote.get_ancestors()) {
     const bool is_secondary = ancestor.deltas.size() > 1;
     (is_secondary ? ancestry.secondary_hashes : ancestry.base_hashes)

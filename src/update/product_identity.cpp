@@ -280,19 +280,16 @@ enum class BaseLink : uint8_t {
   kSecondary,  ///< Without such a common base; see Ancestry::secondary_hashes.
 };
 
-/// Returns whether the two share no program, or the version has dropped one.
-bool can_be_expansions(const ProductRecord& record, const TreeIndex& index) {
-  return std::ranges::any_of(index.retired_files.get_entries(), is_program_entry) ||
-         !FileOverlap(record, index).has_common_program();
-}
-
 /// For BaseLink::kBranch, `accepts_base` must hold for the name of the common base.
 BaseLink find_base_link(const ProductRecord& record, const ProductRequest& request, const TreeIndex& index,
                         const std::function<bool(const std::string&)>& accepts_base) {
   const std::optional<Ancestry> installed = find_ancestry(record);
   if (!installed || !request.ancestry) return BaseLink::kNone;
   const Ancestry& version = *request.ancestry;
-  const bool is_secondary = version.is_secondary_relative(*installed) && can_be_expansions(record, index);
+  // Two versions of a game share a program, and need not have dropped one.
+  const bool is_secondary = version.is_secondary_relative(*installed) &&
+                            (version.has_dropped_program || installed->has_dropped_program ||
+                             !FileOverlap(record, index).has_common_program());
   if (version.is_direct_relative(*installed) && !is_secondary) return BaseLink::kDirect;
   if (std::ranges::any_of(version.named_bases, [&](const NamedBase& base) {
         return installed->contains_version(base.version_hash) && accepts_base(base.name);
@@ -575,6 +572,10 @@ bool has_common_base(const ProductRecord& record, const std::string& version_nam
   }
   return has_common_retired_file && has_key_with_pattern(record, version_name) &&
          overlap.has_common_program() && overlap.has_substantial_bytes();
+}
+
+bool has_retired_program(const TreeIndex& index) {
+  return std::ranges::any_of(index.retired_files.get_entries(), is_program_entry);
 }
 
 bool is_possible_expansion(const TreeIndex& index, const EntryPredicate& is_present,

@@ -82,6 +82,8 @@ void remove_product_names(ProductRecord& record, const ProductKeys& keys, const 
 /// Returns whether the two have one program, names that differ only in a number, and a common `--base`.
 bool has_common_base(const ProductRecord& record, const std::string& version_name, const TreeIndex& index);
 
+bool has_retired_program(const TreeIndex& index);
+
 using EntryPredicate = std::function<bool(const TreeEntry&)>;
 
 /// For an output without a record of the version's base. Returns whether the version drops a program that is
