@@ -8,6 +8,7 @@ Case `estimate_omits_partial_download_record`, found by an independent model tes
 
 **Fix.** Both count it [with the log](space-check-omits-commit-log.md), and the fetch writes it after the check.
 
-**Cost.** After a refusal for space, a partial download has no record, so the fetch of another product erases it.
+**Cost.** None. The first fix wrote no record after a refusal for space, so the fetch of another product erased the partial download. An independent model tester (review of the fixes)
+found that as `space_failure_forgets_partial_download`.
 
-**Tests.** The case.
+**Tests.** Both cases.

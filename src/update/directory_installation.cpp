@@ -77,6 +77,7 @@ class DirectoryInstallation final : public Installation {
     if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
       // With this cause, the caller erases the preload.
       if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
+      if (!staged_ranges->empty()) record_partial_download(*state_, plan_, files);
       return tl::unexpected(result.error());
     }
     record_partial_download(*state_, plan_, files);
