@@ -110,11 +110,6 @@ bool supersedes(const NameRecord& newer, const NameRecord& older) {
 }
 
 bool follows_loss_of(const NameRecord& later, const NameRecord& lost) {
-  // Within one history, a switch that has been made shares its number with no vote.
-  if (const ChannelPointer* pointer = later.get_channel_pointer()) {
-    return pointer->timestamp == kScheduledSwitchTimestamp && later.sequence_number == lost.sequence_number &&
-           supersedes(lost, later);
-  }
   // Within one history, a higher epoch has a later slot.
   const uint64_t lost_epoch = get_epoch(lost.sequence_number);
   return later.get_manifest() != nullptr && get_epoch(later.sequence_number) < lost_epoch &&

@@ -39,9 +39,6 @@ struct NameRecord {
 
 using RecordPointer = std::shared_ptr<const NameRecord>;
 
-/// The timestamp of a scheduled switch. A voted record with the same sequence number thus supersedes it.
-inline constexpr uint64_t kScheduledSwitchTimestamp = 0;
-
 /// A publisher signs a record as kCommitted only after a majority of origins has accepted it as kProposed.
 enum class RecordStage : uint8_t { kProposed, kCommitted };
 
@@ -57,7 +54,6 @@ bool supersedes(const NameRecord& newer, const NameRecord& older);
 
 /// Returns whether a restore of the origins has lost `lost`, and `later` has been voted since. `lost`
 /// supersedes it nevertheless, because it belongs to a later publication, and `later` had to keep its epoch.
-/// It also supersedes a scheduled switch from the backup that has its number.
 bool follows_loss_of(const NameRecord& later, const NameRecord& lost);
 
 /// Returns whether the slot is as late as that of a published name's first vote after the restore that has
