@@ -59,7 +59,9 @@ time.sleep(1)
 if not IS_CONTROL:
     change = start_studio_command([third], "channel", "set", CHANNEL, get_name("1.9.1"))
     while not has_vote(third):
-        require_trigger(change.process.poll() is None, "`channel set` ended before its vote was observed")
+        exit_code = change.process.poll()
+        require_condition(not exit_code, f"`channel set` exited {exit_code}")
+        require_trigger(exit_code is None, "`channel set` ended before its vote was observed")
         time.sleep(0.002)
     change.process.kill()
 for link in peer_links:
