@@ -297,6 +297,10 @@ void OriginNode::shut_down() { implementation_->faces_.close_all_faces(); }
 
 const FaceTable& OriginNode::get_faces() const { return implementation_->faces_; }
 
+uint64_t OriginNode::get_round_epoch() const {
+  return get_epoch(implementation_->membership_.get_status().max_round);
+}
+
 bool OriginNode::holds_content(const ContentId& content_id) const {
   return implementation_->inventory_.find_served_manifest(content_id) != nullptr;
 }

@@ -68,6 +68,8 @@ for label in ("2", "3", "4"):
 require_success(run_fetch(network.binary, [router], CHANNEL, "output"))
 
 stop_daemons()
+if time.time() < lost_version // 1_000_000 + 1:
+    report_result(False, f"the origins have stopped at {time.time():.2f}, in the epoch of {lost_version}")
 for origin in origins:
     shutil.rmtree(origin.store)
     shutil.copytree(origin.directory / "backup", origin.store)
