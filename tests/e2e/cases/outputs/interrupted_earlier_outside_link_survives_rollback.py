@@ -1,10 +1,10 @@
 """Detects this fault: after an interrupted commit of release 3e2d03f, a fetch takes a published link out of
 the output for a moved directory.
 
-Version 2 replaces a directory with a link to ../shared, and 3e2d03f is killed during that commit. The
+Version 2 replaces a directory with a link to ../common, and 3e2d03f is killed during that commit. The
 directory is empty, or its entries sort last. The current release then fetches version 1 and keeps the link.
 
-Expected: exit 0, exactly version 1, and no file in ../shared. With CONTROL=1, the current release is the one
+Expected: exit 0, exactly version 1, and no file in ../common. With CONTROL=1, the current release is the one
 that is killed. The script reads the earlier program's path from RANKCAST_3E2D03F.
 """
 
@@ -31,12 +31,12 @@ kill_environment = build_preload_environment(KILL_SOURCE)
 common_files = {f"data/{index}.pak": generate_bytes(index) for index in range(6)}
 failures = []
 for directory, directory_files in (("cache", {}), ("video", {"video/intro.ogv": b"intro"})):
-    output, link_target = Path(directory, "starfall"), Path(directory, "shared")
+    output, link_target = Path(directory, "starfall"), Path(directory, "common")
     link_target.mkdir(parents=True)
     Path(f"source-{directory}-1", directory).mkdir(parents=True)
     files = {**common_files, **directory_files}
     trees.publish_tree(f"{directory}-1", files)
-    linked_files = {**common_files, directory: SymbolicLink("../shared")}
+    linked_files = {**common_files, directory: SymbolicLink("../common")}
     trees.publish_tree(f"{directory}-2", linked_files, f"{directory}-1")
     trees.network.binary = earlier_binary
     require_success(trees.fetch_tree(f"{directory}-1", output))
