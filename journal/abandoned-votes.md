@@ -23,5 +23,5 @@ An upload record did not say whether its files were complete, so after a restart
 a copy, and a holder's copy like a partial upload. It now has that flag, for one more record write per holder.
 
 Two cases remained, and both need every copy to be lost. If the only origins that had the committed record also lose their disks, a
-client may have seen a name that is later cancelled; that [now needs a third disk](fetched-minority-record-is-cancelled.md). And an unpublish that cannot reach all origins commits the vote and then
-withdraws it, because a withdrawal must not wait; it [can be interrupted in between](interrupted-unpublish-commits-vote-without-content.md).
+client may have seen a name that is later cancelled; that [now needs a third disk](bugs/records/fetched-minority-record-is-cancelled.md). And an unpublish that cannot reach all origins commits the vote and then
+withdraws it, because a withdrawal must not wait; it [can be interrupted in between](bugs/records/interrupted-unpublish-commits-vote-without-content.md).

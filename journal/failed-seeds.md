@@ -191,4 +191,4 @@ During the fixes above, about 19,000 further seeds ran on successive versions, a
 At `0737ffa`, none of 10,000 fresh seeds from 11100001 failed.
 
 `RandomMeshTest/5` once had a gap of 1.17 s, and passes again only because the timing changed. One burst of 14 packets had dropped a restarted router's resets.
-The client's probes were 55 ms apart instead of 15 ms. [Another seed](mesh-fault-stalls-fetch-over-one-second.md) later showed that interval to be the budget for packets during an outage.
+The client's probes were 55 ms apart instead of 15 ms. [Another seed](bugs/transfers/mesh-fault-stalls-fetch-over-one-second.md) later showed that interval to be the budget for packets during an outage.

@@ -26,7 +26,7 @@ slots, which covers damaged sectors. Each search hashes at most 270 MB.
 Not recoverable without another holder's page: a slot that is damaged together with its own generation (so also a missing
 page above damaged data), and scattered damage beyond the search. If that holds for one page on every holder, the content
 needs a new publish even if each generation is intact somewhere. That needed an
-[exchange of unverified hashes](damaged-hash-pages-lose-intact-generations.md).
+[exchange of unverified hashes](bugs/stores/damaged-hash-pages-lose-intact-generations.md).
 
 A fetch of 1 GB from the only holder through a cold router, on real processes, one run each on a busy machine:
 

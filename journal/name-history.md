@@ -36,7 +36,7 @@ Paxos assumes durable promises. Here any restart may follow a wipe or a restore.
   that they have seen last.
 - **A snapshot of the device** cannot be detected from inside. With an even count, two majorities share two origins, so one such origin is
   harmless. With an odd count, the only cure is to refuse a bare majority after every restart, which would stop publishing with 2 of 3 origins.
-  We kept the availability at first, and [reversed that](snapshot-restore-undoes-publish.md) after it lost a publish.
+  We kept the availability at first, and [reversed that](bugs/stores/snapshot-restore-undoes-publish.md) after it lost a publish.
 - **A grant that is lost during a vote.** An origin can grant, lose its disk, and catch up from peers that grant only later. Each step is
   therefore sent twice, and counts only the runs that answer both times. That costs three round trips.
 

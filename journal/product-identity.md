@@ -123,7 +123,7 @@ for at most 32 bases, also after a preload. The first version downloaded the pla
 - So is `1.0-moon` with `1.0` as `--base`, if it changes the game's executable: it equals `1.0-hotfix`.
 - If 968c958 has merged a game with an unnumbered expansion that changes its program, and the channel's earlier target is unpublished, the first fetch by that
   channel deletes the game once more, as that release does.
-- [expansion-deletes-base-in-copied-output.md](expansion-deletes-base-in-copied-output.md), if the base has no numbered name and its files hold less than a third of the bytes.
+- [expansion-deletes-base-in-copied-output.md](bugs/outputs/expansion-deletes-base-in-copied-output.md), if the base has no numbered name and its files hold less than a third of the bytes.
 
 **Cost.** More versions without `--base` and without a channel are installed side by side: those with other programs and no changed one, with less than half of the bytes in common, or
 with an unchanged program and at most three quarters of the paths. After 968c958, the first rollback by name needs `--base` or such an overlap. Each name is stored twice. A suspect record costs one lookup and one index.

@@ -12,7 +12,7 @@ Origins cannot sign, and shipped consoles reject any new format of a pointer. On
 
 That record takes a slot without a vote, so a publisher can choose another value for the slot. Records with one number were already ordered by their
 timestamps. The switch has the timestamp 0 and always loses, which is also how a later change cancels it on an origin that is down.
-A change that overlapped the release could share its version with the switch, until origins [reserved the slot](scheduled-switch-shares-channel-version.md).
+A change that overlapped the release could share its version with the switch, until origins [reserved the slot](bugs/records/scheduled-switch-shares-channel-version.md).
 
 Scheduling first commits the current target again. That cancels every earlier switch, wherever it is stored, at the cost of waking waiting launchers once.
 

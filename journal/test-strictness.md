@@ -46,7 +46,7 @@ Another model, which wrote none of those changes, reviewed the two files that th
 | The original order of that test, with the power loss | It fails | It cannot be restored. The remaining origins see the same as in `MembershipTest.SnapshotDoesNotVote...`, where a vote undoes a publish |
 | The two `RemovalTest`s with witnesses | Without a witness, both fail: the restarted origin has not caught up | As strict for a restart of the process, which is what they do: the daemon always has a witness. Without one, they would test a reboot, as in the row above |
 | `DeltaChainTest` with a changed file on a cancelled base | The second preload has 2.0 MB, and the original limit is 0.5 MB | It cannot be restored. The first preload has one key, and `DisclosureTest.VersionHasNoKeyOfAnUnreleasedBaseWhoseFileItChanges` forbids that key in the fix. Only a format with a key per segment could meet both |
-| `RandomUpdateTest` | Seeds 9, 17 and 22 of 30 use the channel. Their versions have no base, and share the program and at most one other file. By name, two are refused without a change, and one is installed beside the old version | Tightened: no other default seed may use the channel, so those are as strict as before. The three are [`version_without_base_keeps_stale_file`](version-without-base-keeps-stale-file.md), because numbered expansions with a changed tool have their shape |
+| `RandomUpdateTest` | Seeds 9, 17 and 22 of 30 use the channel. Their versions have no base, and share the program and at most one other file. By name, two are refused without a change, and one is installed beside the old version | Tightened: no other default seed may use the channel, so those are as strict as before. The three are [`version_without_base_keeps_stale_file`](bugs/outputs/version-without-base-keeps-stale-file.md), because numbered expansions with a changed tool have their shape |
 
 ## Seeded tests
 
@@ -89,7 +89,7 @@ Seeds 6, 13 and 52 of the profile `releases` had caused or preceded those change
 | Test | Design |
 |---|---|
 | `FetchPhaseTest`, `PublishPhaseTest` | They cancel, pause and destroy in each phase, through both APIs. Most phases end before the next progress report, so a gate holds the file operations of the worker threads. A publish has no pause and cannot be destroyed during its call: its callback blocks, and its publisher is destroyed right after the call |
-| `test_release_night.py` | It runs the manual's commands on caches that are full of the previous version and of idle content. Consoles over UDP and TCP install without a pause, preload, wait for the release, and fetch during the upgrade. It found [one bug](drain-keeps-slow-consoles.md) |
+| `test_release_night.py` | It runs the manual's commands on caches that are full of the previous version and of idle content. Consoles over UDP and TCP install without a pause, preload, wait for the release, and fetch during the upgrade. It found [one bug](bugs/operations/drain-keeps-slow-consoles.md) |
 | `test_revocation_order.py` | `NodeRevocationOrderTest` has no restart. This test runs all 24 orders of a revocation, a key rotation, a reload of the stolen router and a restart of all other nodes on real processes, and a control without the revocation |
 
 `968c958` fails the last two tests. The first version of the runbook test passed on it, because idle content without hits leaves a cache first. With hits, it failed in 4 of 15 runs

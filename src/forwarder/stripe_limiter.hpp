@@ -1,5 +1,6 @@
 // Answers with copies of single stripes while more faces wait than the cache holds generations. A slow client
-// then pins only the stripes that it receives next. See journal/small-cache-collapses-under-crowd.md.
+// then pins only the stripes that it receives next. See
+// journal/bugs/transfers/small-cache-collapses-under-crowd.md.
 #pragma once
 
 #include "tables/admission_queue.hpp"

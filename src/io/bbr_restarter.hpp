@@ -1,6 +1,6 @@
 // Repeats the start-up of the kernel's BBR if random loss has ended it below the rate of the link.
 // Afterwards, BBR gains only a few percent per round trip
-// (journal/tcp-fetch-exceeds-factor-two-under-loss.md).
+// (journal/bugs/transfers/tcp-fetch-exceeds-factor-two-under-loss.md).
 #pragma once
 
 #include <cstdint>

@@ -3,7 +3,7 @@
 //
 // An origin that has the switch and the release accepts no first vote for that number. Once a read quorum is
 // in this state, no majority can choose another record, and the switch is announced. See
-// journal/scheduled-switch-shares-channel-version.md.
+// journal/bugs/records/scheduled-switch-shares-channel-version.md.
 #pragma once
 
 #include "origin/inventory.hpp"
