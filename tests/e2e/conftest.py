@@ -8,6 +8,11 @@ pytest.register_assert_rewrite("harness")
 from harness import Network  # noqa: E402
 
 
+def pytest_configure(config):
+    for name in ("harness.isolation", "harness.scheduling"):
+        config.pluginmanager.import_plugin(name)
+
+
 def remove_unless_failed(directory, request):
     """Yields `directory`, and then removes it unless a test has failed. One run writes over 10 GB."""
     failure_count = request.session.testsfailed

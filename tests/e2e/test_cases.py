@@ -22,7 +22,7 @@ class FaultDetected(AssertionError):
 def list_requirements(path):
     """Returns the environment variables that the case needs."""
     source = path.read_text()
-    variables = set(re.findall(r"RANKCAST_[0-9A-F]{7}\b", source))
+    variables = set(re.findall(r"RANKCAST_[0-9A-F]{7,8}\b", source))
     if "wine_client" in source:
         variables.add("RANKCAST_WINDOWS_CASES")
     if path.parent.name == "transfers" and "run_simulations" not in source:

@@ -49,13 +49,16 @@ class Target:
         return Path(path.removeprefix("Z:").replace("\\", "/") if self.is_windows else path)
 
 
-@pytest.fixture(scope="module")
-def wine_prefix(tmp_path_factory):
-    """Returns the start of a command that runs a program in a private Wine installation."""
-    prefix = WinePrefix(tmp_path_factory.mktemp("wine") / "prefix")
-    prefix.create()
+@pytest.fixture
+def wine_prefix(tmp_path):
+    """Returns the start of a command that runs a program in a private Wine installation.
+
+    Wine's server creates the programs' sockets, so it must run in the network namespace of the test.
+    """
+    prefix = WinePrefix(tmp_path / "wine")
+    prefix.create(SOURCE_DIRECTORY / "build-windows-x86_64/wine-prefix")
     yield prefix.command_prefix
-    prefix.remove()
+    prefix.stop_server()
 
 
 @pytest.fixture(params=TARGET_NAMES)
