@@ -87,11 +87,12 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
                              .gaps = gap > 0 ? 1.0 : 0.0,
                              .marked = arrival.is_congestion_marked ? 1.0 : 0.0});
 
-  // The last burst before an empty queue can be a single repair, and pacing waits only for what was sent.
-  uint64_t burst_packets = gap + allowance.burst_packets;
-  if (arrival.is_application_limited)
-    burst_packets = std::min(burst_packets, arrival.sequence_number - burst_start_number_);
-  if (send_spacing_s != 0) burst_start_number_ = arrival.sequence_number;
+  // Pacing waits for what was sent, which need not be the requested burst: the last burst before an empty
+  // queue can be a single repair, and a sender that is short of CPU time sends longer ones.
+  burst_packet_count_ += gap + 1;
+  const uint64_t burst_packets =
+      std::max(burst_packet_count_, arrival.is_application_limited ? 0 : gap + allowance.burst_packets);
+  if (send_spacing_s != 0) burst_packet_count_ = 0;
   const double paced_spacing_s = static_cast<double>(burst_packets) / allowance.pacing_rate_pps;
   const bool was_sender_idle =
       arrival.is_application_limited || send_spacing_s > kMaxSendSpacingRatio * paced_spacing_s;

@@ -72,8 +72,8 @@ class PathSampler {
 
   std::optional<DataArrival> newest_arrival_;
   TimePoint newest_arrival_time_;
-  uint64_t burst_start_number_ = 0;
-  uint64_t late_run_end_ = 0;  ///< The sequence number after that of the last reordered packet.
+  uint64_t burst_packet_count_ = 0;  ///< Counted as sent since the first packet of the newest burst.
+  uint64_t late_run_end_ = 0;        ///< The sequence number after that of the last reordered packet.
   bool is_next_gap_ignored_ = false;
   PathSample sample_;
   LinkRateEstimator link_rate_;

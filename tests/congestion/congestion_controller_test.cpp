@@ -116,6 +116,20 @@ TEST(PathSamplerTest, SingleRepairsDoNotCountAsWholeBursts) {
   EXPECT_NEAR(sample->get_active_rate_pps(), allowance.pacing_rate_pps, 1);
 }
 
+TEST(PathSamplerTest, BurstsThatExceedTheAllowanceAreNotIdleTime) {
+  constexpr uint64_t kSentBurstPackets = 12;
+  PathSampler sampler;
+  const SendAllowance allowance{.pacing_rate_pps = 1000, .burst_packets = 2};
+  std::optional<PathSample> sample;
+  for (uint64_t number = 0; !sample; ++number) {
+    const TimePoint time{get_phase_end(ProbePhase::kReference) +
+                         (number / kSentBurstPackets * kSentBurstPackets * 1ms)};
+    sample = sampler.add_arrival(time, {number, time.time_since_epoch()}, allowance, 0.02);
+  }
+  EXPECT_FALSE(sample->was_sender_idle());
+  EXPECT_NEAR(sample->get_active_rate_pps(), allowance.pacing_rate_pps, 1);
+}
+
 void expect_usable_outputs(CongestionController& controller, TimePoint now) {
   const SendAllowance allowance = controller.update_allowance(now);
   ASSERT_TRUE(std::isfinite(allowance.pacing_rate_pps));
