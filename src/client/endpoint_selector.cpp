@@ -448,8 +448,10 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
       // This suffices to show the gain of a fallback, and leaves the link room for the other endpoints.
       const double max_pps = (kFallbackGain - 1) / kSlowdownFraction *
                              std::max(reference_pps, total_pps - endpoint.face.goodput_pps);
-      goodput_pps =
-          get_round().has_collapsed() || active->face.is_policed ? max_pps : std::min(goodput_pps, max_pps);
+      // The controller of a distant router would not follow a rising limit within the rounds of a probe.
+      const bool starts_at_maximum = get_round().has_collapsed() || active->face.is_policed ||
+                                     (endpoint.is_remote && !active->is_remote);
+      goodput_pps = starts_at_maximum ? max_pps : std::min(goodput_pps, max_pps);
     }
   }
   return std::max(goodput_pps * (1 + endpoint.face.link.loss_rate), kMinFaceRatePps);
