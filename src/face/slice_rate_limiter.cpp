@@ -9,7 +9,10 @@ constexpr Duration kMaxLimitedBurstDuration = 2ms;
 }  // namespace
 
 SliceRateLimiter::SliceRateLimiter(FaceContext& context, const FaceInfo& info)
-    : counters_(&context.counters), info_(&info) {
+    : counters_(&context.counters),
+      info_(&info),
+      omitted_bytes_per_slice_(context.options.hooks.payload_mode == PayloadMode::kOmitted ? kSliceBytes
+                                                                                           : 0) {
   if (context.options.egress_limiter && info.remote_role == Role::kClient)
     egress_share_.emplace(*context.options.egress_limiter);
 }
@@ -23,6 +26,7 @@ size_t SliceRateLimiter::begin_burst(TimePoint now, double rate_pps, size_t queu
 
 void SliceRateLimiter::finish_burst(TimePoint now, double rate_pps, size_t sent_count, size_t queued_count) {
   send_time_ += from_seconds(static_cast<double>(sent_count) / rate_pps);
+  omitted_bytes_ += sent_count * omitted_bytes_per_slice_;
   if (update_egress_share(now, queued_count) == 0 && queued_count > 0) ++counters_->egress_limit_waits;
 }
 
@@ -30,7 +34,8 @@ size_t SliceRateLimiter::update_egress_share(TimePoint now, size_t queued_count)
   if (!egress_share_) return SIZE_MAX;
   const size_t header_bytes = get_ip_header_bytes(info_->path);
   const size_t packet_bytes = kMaxDatagramBytes + header_bytes;
-  egress_share_->update_balance(now, info_->bytes_sent + (info_->packets_sent * header_bytes),
+  egress_share_->update_balance(now,
+                                info_->bytes_sent + omitted_bytes_ + (info_->packets_sent * header_bytes),
                                 queued_count * packet_bytes);
   const auto balance_bytes = static_cast<size_t>(std::max<int64_t>(egress_share_->get_balance_bytes(), 0));
   return (balance_bytes + packet_bytes - 1) / packet_bytes;

@@ -30,6 +30,8 @@ class SliceRateLimiter {
   FaceCounters* counters_;
   const FaceInfo* info_;
   std::optional<EgressShare> egress_share_;
+  size_t omitted_bytes_per_slice_;  // A simulated slice can lack its payload.
+  uint64_t omitted_bytes_ = 0;
   TimePoint send_time_ = TimePoint::min();  // Of the next slice under the rate limit.
 };
 

@@ -1,5 +1,6 @@
 #include "testbed/emulator/emulated_link.hpp"
 
+#include "testbed/faults/fault_state.hpp"
 #include "testbed/link/hop_plan.hpp"
 
 namespace rankcast::testbed {
@@ -115,15 +116,10 @@ void EmulatedLink::schedule_delivery() {
 }
 
 void EmulatedLink::apply_fault(const Fault& fault, Direction direction, bool is_revert) {
-  LinkModel& model = get_model(direction);
-  if (fault.action == FaultAction::kSetMtu) {
-    model.set_mtu(is_revert ? parameters_->get_direction(direction).mtu_bytes : fault.mtu_bytes);
-  } else if (fault.action == FaultAction::kNatRebind) {
-    if (upstream_port_ && !is_revert) upstream_port_->rebind_address();
-  } else if (is_revert) {
-    model.remove_block();
-  } else {
-    model.add_block();
+  if (fault.action != FaultAction::kNatRebind) {
+    apply_fault_to_model(fault, !is_revert, parameters_->get_direction(direction), get_model(direction));
+  } else if (upstream_port_ && !is_revert) {
+    upstream_port_->rebind_address();
   }
 }
 

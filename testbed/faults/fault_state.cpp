@@ -21,12 +21,12 @@ std::vector<FaultEvent> list_triggered_events(const Scenario& scenario, std::opt
   return events;
 }
 
-using RateFaults = std::multimap<size_t, const Fault*>;
+using LinkFaults = std::multimap<size_t, const Fault*>;
 
-void update_rate_faults(RateFaults& faults, const std::vector<size_t>& indices, const Fault& fault,
+void update_link_faults(LinkFaults& faults, const std::vector<size_t>& indices, const Fault& fault,
                         bool is_active) {
   for (const size_t index : indices) {
-    const RateFaults::value_type entry(index, &fault);
+    const LinkFaults::value_type entry(index, &fault);
     if (is_active) {
       faults.insert(entry);
     } else {
@@ -35,7 +35,7 @@ void update_rate_faults(RateFaults& faults, const std::vector<size_t>& indices, 
   }
 }
 
-double multiply_rate_factors(const RateFaults& faults, size_t index) {
+double multiply_rate_factors(const LinkFaults& faults, size_t index) {
   // Below this factor, one packet could occupy the link long after the fault has been reverted.
   constexpr double kMinRateFactor = 1e-6;
   double factor = 1;
@@ -59,6 +59,17 @@ size_t get_interface_index(const Scenario& scenario, size_t link_index) {
   link_index = scenario.links[link_index].primary_link_index.value_or(link_index);
   const auto& link_indices = scenario.hosts[scenario.links[link_index].downstream_host_index].link_indices;
   return static_cast<size_t>(std::ranges::find(link_indices, link_index) - link_indices.begin());
+}
+
+void apply_fault_to_model(const Fault& fault, bool is_active, const DirectionParameters& parameters,
+                          LinkModel& model) {
+  if (fault.action == FaultAction::kSetMtu) {
+    model.set_mtu(is_active ? fault.mtu_bytes : parameters.mtu_bytes);
+  } else if (fault.action == FaultAction::kAddLoss) {
+    model.update_added_losses(fault.probability, is_active);
+  } else {
+    model.update_blocks(is_active);
+  }
 }
 
 void HostState::apply_fault(const Fault& fault, bool is_active) {
@@ -136,6 +147,13 @@ double FaultState::get_shared_link_rate_factor(size_t shared_link_index) const {
   return multiply_rate_factors(shared_link_rate_faults_, shared_link_index);
 }
 
+double FaultState::get_downlink_delivery_ratio(size_t link_index) const {
+  double ratio = 1;
+  for (auto [entry, end] = downlink_loss_faults_.equal_range(link_index); entry != end; ++entry)
+    ratio *= 1 - entry->second->probability;
+  return ratio;
+}
+
 std::vector<std::pair<size_t, double>> FaultState::list_hop_rate_factors(const Fault& fault,
                                                                          const HopPlan& plan) const {
   std::vector<std::pair<size_t, double>> factors;
@@ -153,8 +171,14 @@ void FaultState::update_hosts_and_links(const Fault& fault, bool is_active) {
     for (const LinkDirection& direction : fault.link_directions)
       block_counts_[direction.link_index] += is_active ? 1 : -1;
   }
-  update_rate_faults(link_rate_faults_, fault.rate_link_indices, fault, is_active);
-  update_rate_faults(shared_link_rate_faults_, fault.egress_link_indices, fault, is_active);
+  if (fault.action == kAddLoss) {
+    for (const auto& [link_index, direction] : fault.link_directions) {
+      if (direction == Direction::kDownlink)
+        update_link_faults(downlink_loss_faults_, {link_index}, fault, is_active);
+    }
+  }
+  update_link_faults(link_rate_faults_, fault.rate_link_indices, fault, is_active);
+  update_link_faults(shared_link_rate_faults_, fault.egress_link_indices, fault, is_active);
   for (const size_t host_index : fault.host_indices) hosts_[host_index].apply_fault(fault, is_active);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "testbed/link/hop_plan.hpp"
+#include "testbed/link/link.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace rankcast::testbed {
@@ -24,6 +25,11 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t conte
 /// Returns the index of the link, or of its primary link, in the ScenarioHost::link_indices of its downstream
 /// host.
 size_t get_interface_index(const Scenario& scenario, size_t link_index);
+
+/// Applies or reverts a fault that blocks a link, or changes its MTU or its loss. `parameters` are the link's
+/// own.
+void apply_fault_to_model(const Fault& fault, bool is_active, const DirectionParameters& parameters,
+                          LinkModel& model);
 
 /// Overlapping faults combine: a host recovers when the last one is reverted, or at a `start`.
 struct HostState {
@@ -61,6 +67,9 @@ class FaultState {
   [[nodiscard]] double get_link_rate_factor(size_t link_index) const;
   [[nodiscard]] double get_shared_link_rate_factor(size_t shared_link_index) const;
 
+  /// Returns the fraction of the downlink's packets that the active add_loss faults deliver.
+  [[nodiscard]] double get_downlink_delivery_ratio(size_t link_index) const;
+
   /// Returns the hops of `plan` whose rate `fault` changes, with their current factors.
   [[nodiscard]] std::vector<std::pair<size_t, double>> list_hop_rate_factors(const Fault& fault,
                                                                              const HopPlan& plan) const;
@@ -89,6 +98,7 @@ class FaultState {
   std::vector<size_t> affected_links_;               ///< Since the last take_restored_links().
   std::multimap<size_t, const Fault*> link_rate_faults_;
   std::multimap<size_t, const Fault*> shared_link_rate_faults_;
+  std::multimap<size_t, const Fault*> downlink_loss_faults_;
   uint64_t backbone_version_ = 0;
 };
 

@@ -28,8 +28,11 @@ void add_cache_options(Command& command, const RunContext& context, size_t host_
   if (total_cached_bytes > total_memory_bytes) {
     memory_bytes = static_cast<uint64_t>(static_cast<double>(std::min(content_bytes, cache_bytes)) *
                                          total_memory_bytes / total_cached_bytes);
+  }
+  if (const uint64_t disk_bytes = scenario.hosts[host_index].disk_cache_bytes + cache_bytes - memory_bytes;
+      disk_bytes > 0) {
     command.add_option("--disk-cache", context.get_host_directory(host_index));
-    command.add_option("--disk-cache-size", std::to_string(cache_bytes - memory_bytes));
+    command.add_option("--disk-cache-size", std::to_string(disk_bytes));
   }
   command.add_option("--cache-size", std::to_string(memory_bytes));
 }
@@ -50,6 +53,8 @@ void add_router_options(Command& command, const RunContext& context, size_t host
                        get_gateway_address(context.get_node_address(host_index)).to_string());
     command.add_option("--client-prefix", get_service_area_prefix(*area_index).to_string());
   }
+  if (const std::optional<double> limit_bps = scenario.hosts[host_index].egress_limit_bps)
+    command.add_option("--egress-limit", fmt::format("{:.0f}bit/s", *limit_bps));
   add_cache_options(command, context, host_index);
 }
 

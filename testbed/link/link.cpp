@@ -1,5 +1,7 @@
 #include "testbed/link/link.hpp"
 
+#include <algorithm>
+
 namespace rankcast::testbed {
 namespace {
 
@@ -37,6 +39,7 @@ Transmission LinkModel::transmit_packet(TimePoint now, size_t ip_size_bytes) {
   queue_bytes_ += size_bytes;
   Transmission transmission = propagate_packet(now + compute_service_time(now, queue_bytes_));
   if (transmission.drop != LinkDrop::kNone) return transmission;
+  if (sample_added_losses()) return drop_packet(LinkDrop::kLoss);
   transmission.queue_delay = queue_delay;
   count_delivery(ip_size_bytes, queue_delay);
   if (transmission.is_duplicated) count_delivery(ip_size_bytes, queue_delay);
@@ -72,8 +75,8 @@ Transmission LinkModel::propagate_packet(TimePoint departure_time) {
 }
 
 bool LinkModel::deliver_packet(size_t ip_size_bytes, Duration queue_delay) {
-  if (is_blocked()) {
-    drop_packet(LinkDrop::kBlocked);
+  if (is_blocked() || sample_added_losses()) {
+    drop_packet(is_blocked() ? LinkDrop::kBlocked : LinkDrop::kLoss);
     return false;
   }
   count_delivery(ip_size_bytes, queue_delay);
@@ -147,6 +150,18 @@ TimePoint LinkModel::compute_arrival_time(TimePoint departure_time) {
   }
   last_arrival_time_ = std::max(last_arrival_time_, departure_time + delay);
   return last_arrival_time_ + (sample_event(parameters_.reorder_rate) ? parameters_.reorder_delay : 0ns);
+}
+
+void LinkModel::update_added_losses(double probability, bool is_added) {
+  if (is_added) {
+    added_losses_.push_back(probability);
+  } else if (const auto loss = std::ranges::find(added_losses_, probability); loss != added_losses_.end()) {
+    added_losses_.erase(loss);
+  }
+}
+
+bool LinkModel::sample_added_losses() {
+  return std::ranges::any_of(added_losses_, [this](double probability) { return sample_event(probability); });
 }
 
 bool LinkModel::sample_loss() {

@@ -54,8 +54,8 @@ class LinkModel {
   /// Applies the loss, the delay and the damage to a packet whose last bit is sent at `departure_time`.
   Transmission propagate_packet(TimePoint departure_time);
 
-  /// Counts a packet that has left the last hop of its route. Returns false if a block has started since
-  /// admit_packet(), which drops it.
+  /// Counts a packet that has left the last hop of its route. Returns false if an added loss, or a block that
+  /// has started since admit_packet(), drops it.
   bool deliver_packet(size_t ip_size_bytes, Duration queue_delay);
 
   /// Applies the corruption and truncation of `transmission` to the UDP payload, and returns its new size.
@@ -69,6 +69,10 @@ class LinkModel {
   /// suspends the policer.
   void set_rate_factor(double rate_factor);
   [[nodiscard]] double get_rate_factor() const { return rate_factor_; }
+
+  /// Each added loss drops packets independently, after the queue. `probability` identifies it for its
+  /// removal.
+  void update_added_losses(double probability, bool is_added);
 
   /// Applies to later packets.
   void set_parameters(DirectionParameters parameters);
@@ -88,6 +92,7 @@ class LinkModel {
   void count_delivery(size_t ip_size_bytes, Duration queue_delay);
   void drain_queue(TimePoint now);
   TimePoint compute_arrival_time(TimePoint departure_time);
+  bool sample_added_losses();
   bool sample_event(double probability) { return probability > 0 && random_.sample_uniform() < probability; }
 
   DirectionParameters parameters_;
@@ -103,6 +108,7 @@ class LinkModel {
   double policer_tokens_bytes_ = 0;
   int block_count_ = 0;
   bool is_in_loss_burst_ = false;
+  std::vector<double> added_losses_;
   LinkCounters counters_;
   DelayHistogram queue_delays_;
 };

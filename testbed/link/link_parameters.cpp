@@ -15,6 +15,23 @@ int64_t count_intervals(Duration time, Duration interval) {
 
 }  // namespace
 
+Duration TcpFlowParameters::get_next_active_time(Duration time) const {
+  if (start_time && time < *start_time) return *start_time;
+  if (!on_time) return time;
+  const Duration elapsed_time = time - start_time.value_or(0s);
+  if (elapsed_time < *on_time) return time;
+  if (!off_time) return Duration::max();
+  const Duration period = *on_time + *off_time;
+  return elapsed_time % period < *on_time ? time : time + period - (elapsed_time % period);
+}
+
+Duration TcpFlowParameters::get_next_change(Duration time) const {
+  if (const Duration active_time = get_next_active_time(time); active_time != time) return active_time;
+  if (!on_time) return Duration::max();
+  const Duration elapsed_time = time - start_time.value_or(0s);
+  return time + *on_time - (off_time ? elapsed_time % (*on_time + *off_time) : elapsed_time);
+}
+
 double MultiplierCycle::get_multiplier(Duration time) const {
   if (multipliers.empty()) return 1;
   const auto count = static_cast<int64_t>(multipliers.size());

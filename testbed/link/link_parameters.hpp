@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -29,11 +30,25 @@ inline constexpr std::array<std::string_view, 4> kQueueNames{"fifo", "codel", "p
 
 enum class TcpAlgorithm : uint8_t { kCubic, kBbr };
 
-/// Endless TCP flows that compete on a link. They require a QueuedLink.
+/// TCP flows that compete on a link. They require a QueuedLink. Times are relative to time 0.
 struct TcpFlowParameters {
   size_t count = 0;
   TcpAlgorithm algorithm = TcpAlgorithm::kCubic;
   Duration rtt{};  ///< Of their whole path, without queueing.
+
+  // The flows send for `on_time` from `start_time`, and again after each `off_time`.
+  std::optional<Duration> start_time;  ///< nullopt: they have started before time 0.
+  std::optional<Duration> on_time;     ///< nullopt: they never stop.
+  std::optional<Duration> off_time;    ///< nullopt: they never resume.
+
+  /// Returns the earliest time, from `time`, at which the flows send, or Duration::max().
+  [[nodiscard]] Duration get_next_active_time(Duration time) const;
+
+  /// Returns the first start or stop after `time`, or Duration::max().
+  [[nodiscard]] Duration get_next_change(Duration time) const;
+  [[nodiscard]] size_t get_active_count(Duration time) const {
+    return get_next_active_time(time) == time ? count : 0;
+  }
 };
 
 /// A factor that changes cyclically. Times are relative to time 0 and may be negative.

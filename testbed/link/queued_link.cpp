@@ -99,6 +99,11 @@ void QueuedLink::skip_idle_period(TimePoint end_time) {
 }
 
 void QueuedLink::run_tcp_event() {
+  if (now_ >= tcp_resume_time_) {
+    const Duration active_time = model_.get_parameters().tcp_flows.get_next_active_time(now_ - time_zero_);
+    tcp_resume_time_ = active_time == Duration::max() ? kNoDeadline : time_zero_ + active_time;
+    if (tcp_resume_time_ > now_) tcp_flows_->postpone_sending(tcp_resume_time_);
+  }
   std::optional<LinkPacket> packet = tcp_flows_->run_event(now_);
   if (!packet || !model_.take_policer_tokens(now_, packet->ip_size_bytes)) return;
   ++queued_background_count_;

@@ -84,6 +84,7 @@ class QueuedLink {
   size_t queued_packet_count_ = 0;       ///< Of add_packet().
   size_t queued_background_count_ = 0;   ///< Of cross traffic and TCP flows.
   std::unique_ptr<TcpFlows> tcp_flows_;  ///< Created for the first packet after set_time_zero().
+  TimePoint tcp_resume_time_;            ///< The flows send nothing before it.
   TimePoint now_;
   TimePoint transmission_end_time_;
   TimePoint next_cross_traffic_time_;

@@ -1,4 +1,4 @@
-// The endless TCP flows that compete on one link. The link queues, drops and transmits their packets, and is
+// The TCP flows that compete on one link. The link queues, drops and transmits their packets, and is
 // their only bottleneck. Their data has no content, so a retransmission is the same as a new packet.
 #pragma once
 

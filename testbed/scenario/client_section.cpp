@@ -83,7 +83,7 @@ void read_router_choice_keys(TableReader& table, ExpansionState& state, Interfac
     return;
   }
   assign_service_areas(table, state, plan.router_group_index);
-  plan.remote_rtt = from_seconds(table.get_number("remote_rtt_ms", {0, 60'000}, 60) / 1000);
+  plan.remote_rtt = from_seconds(table.get_number("remote_rtt_ms", kExtraRttLimitsMs, 60) / 1000);
   if (table.has_key("bootstrap_group")) {
     plan.bootstrap_group_index =
         table.get_choice<size_t>("bootstrap_group", list_names(state.scenario.groups));
@@ -242,19 +242,41 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
     alternate.upstream_host_index = alternate_index;
     alternate.egress_link_index = router.egress_link_index;
     alternate.bootstrap_index = find_bootstrap_index(scenario, plan, alternate);
-    alternate.remote_rtt =
-        router.service_area_index == alternate.service_area_index ? std::nullopt : plan.remote_rtt;
+    alternate.remote_rtt = std::nullopt;
+    if (plan.remote_rtt && router.service_area_index != alternate.service_area_index)
+      alternate.remote_rtt = find_region_rtt(state, router_index, alternate_index).value_or(*plan.remote_rtt);
     scenario.links.push_back(alternate);
   }
 }
 
-void connect_client(ExpansionState& state, size_t host_index, std::vector<InterfacePlan>& plans) {
+/// Returns, for each region of the `regions` key, its routers in the group that the first interface samples.
+std::vector<IndexRange> read_home_ranges(TableReader& table, const ExpansionState& state,
+                                         size_t group_index) {
+  const std::vector<bool> regions = read_regions(table, "regions", state.scenario);
+  std::vector<IndexRange> ranges;
+  if (regions.empty()) return ranges;
+  const HostGroup& group = state.scenario.groups[group_index];
+  for (size_t index = 0; index < group.count;) {
+    const IndexRange range = find_region_members(state, group_index, group.first_host_index + index);
+    if (is_in_regions(state.scenario.hosts[group.first_host_index + index], regions)) ranges.push_back(range);
+    index = range.end;
+  }
+  if (ranges.empty()) table.throw_error("regions", "selects no router of the first interface's router_group");
+  return ranges;
+}
+
+/// `home_range` limits the router of the first interface.
+void connect_client(ExpansionState& state, size_t host_index, std::vector<InterfacePlan>& plans,
+                    std::optional<IndexRange> home_range) {
   std::optional<size_t> first_router_index;
   for (InterfacePlan& plan : plans) {
     const HostGroup& group = state.scenario.groups[plan.router_group_index];
-    const IndexRange range = plan.is_in_same_region
-                                 ? find_region_members(state, plan.router_group_index, *first_router_index)
-                                 : IndexRange{0, group.count};
+    IndexRange range{0, group.count};
+    if (!first_router_index) {
+      range = home_range.value_or(range);
+    } else if (plan.is_in_same_region) {
+      range = find_region_members(state, plan.router_group_index, *first_router_index);
+    }
     const size_t router_index =
         group.first_host_index + plan.distribution.sample_index(state.random, range.begin, range.end);
     add_interface(state, plan, host_index, router_index);
@@ -268,8 +290,8 @@ void connect_client(ExpansionState& state, size_t host_index, std::vector<Interf
 }  // namespace
 
 void expand_client_group(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys(
-      {"name", "count", "content", "object_selection", "interfaces", "arrival", "output", "expected_result"});
+  table.reject_unknown_keys({"name", "count", "content", "object_selection", "interfaces", "arrival",
+                             "output", "expected_result", "regions"});
   Scenario& scenario = state.scenario;
   const HostGroup group = add_group(table, scenario, HostRole::kClient, 0);
   const ContentGroup& content =
@@ -278,6 +300,8 @@ void expand_client_group(TableReader& table, ExpansionState& state) {
   const bool is_round_robin =
       table.get_choice<bool>("object_selection", {"popularity", "round_robin"}, false);
   std::vector<InterfacePlan> interfaces = read_interfaces(table, state);
+  const std::vector<IndexRange> home_ranges =
+      read_home_ranges(table, state, interfaces[0].router_group_index);
   size_t link_count = scenario.links.size();
   for (const InterfacePlan& plan : interfaces) link_count += group.count * plan.router_count;
   check_link_count(table, "interfaces", link_count);
@@ -292,7 +316,9 @@ void expand_client_group(TableReader& table, ExpansionState& state) {
     scenario.hosts[group.first_host_index + index].fetch = {
         content.first_object_index + (is_round_robin ? index % content.count : popular_index),
         arrival.sample_time(state.random), output, expected_result};
-    connect_client(state, group.first_host_index + index, interfaces);
+    connect_client(
+        state, group.first_host_index + index, interfaces,
+        home_ranges.empty() ? std::nullopt : std::optional(home_ranges[index % home_ranges.size()]));
   }
 }
 

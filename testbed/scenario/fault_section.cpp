@@ -5,27 +5,14 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr std::array<std::string_view, 13> kActionNames = {
-    "crash",   "start",  "power_loss",      "pause",           "partition", "link_down", "nat_rebind",
-    "set_mtu", "cancel", "corrupt_payload", "corrupt_storage", "set_rate",  "step_clock"};
+constexpr std::array<std::string_view, 14> kActionNames = {
+    "crash",   "start",  "power_loss",      "pause",           "partition", "link_down",  "nat_rebind",
+    "set_mtu", "cancel", "corrupt_payload", "corrupt_storage", "set_rate",  "step_clock", "add_loss"};
 
 constexpr size_t kMaxFaultCount = 2'000'000;
 
 /// The values of `direction`: "both", then one name for each single direction.
 enum class Selection : uint8_t { kBoth, kFirst, kSecond };
-
-/// Returns whether each region is selected, or an empty vector without the `regions` key.
-std::vector<bool> read_regions(TableReader& table, const Scenario& scenario) {
-  if (!table.has_key("regions")) return {};
-  if (scenario.region_count == 0) table.throw_error("regions", "requires a node group with region_count");
-  std::vector<bool> regions(scenario.region_count);
-  for (const size_t index : table.get_indices("regions", regions.size())) regions[index] = true;
-  return regions;
-}
-
-bool is_in_regions(const ScenarioHost& host, const std::vector<bool>& regions) {
-  return !regions.empty() && host.region_index && regions[*host.region_index];
-}
 
 void check_target_role(const TableReader& table, FaultAction action, HostRole role) {
   const auto require_role = [&](FaultAction limited_action, HostRole required_role,
@@ -47,7 +34,7 @@ std::vector<size_t> read_targets(TableReader& table, ExpansionState& state, Faul
   check_target_role(table, action, group.role);
   std::vector<size_t> targets = table.get_indices("indices", group.count);
   for (size_t& target : targets) target += group.first_host_index;
-  if (const std::vector<bool> regions = read_regions(table, scenario); !regions.empty()) {
+  if (const std::vector<bool> regions = read_regions(table, "regions", scenario); !regions.empty()) {
     std::erase_if(targets, [&](size_t target) { return !is_in_regions(scenario.hosts[target], regions); });
     if (targets.empty()) table.throw_error("regions", "selects no member of the group");
   }
@@ -60,7 +47,7 @@ std::vector<size_t> read_targets(TableReader& table, ExpansionState& state, Faul
 void add_partition_directions(TableReader& table, const Scenario& scenario, Fault& fault) {
   const auto selection =
       table.get_choice<Selection>("direction", {"both", "outbound", "inbound"}, Selection::kBoth);
-  const std::vector<bool> regions = read_regions(table, scenario);
+  const std::vector<bool> regions = read_regions(table, "regions", scenario);
   std::set<size_t> members(fault.host_indices.begin(), fault.host_indices.end());
   const bool includes_clients = table.get_flag("with_clients");
   for (size_t index = 0; index < scenario.hosts.size() && (includes_clients || !regions.empty()); ++index) {
@@ -126,15 +113,38 @@ void add_interface_directions(TableReader& table, const Scenario& scenario, Sele
   }
 }
 
+Selection read_link_direction(TableReader& table) {
+  return table.get_choice<Selection>("direction", {"both", "uplink", "downlink"}, Selection::kBoth);
+}
+
+void read_added_loss(TableReader& table, const Scenario& scenario, Fault& fault) {
+  fault.probability = table.get_number("probability", {0, 1});
+  std::vector<LinkDirection>& directions = fault.link_directions;
+  add_interface_directions(table, scenario, read_link_direction(table), fault);
+  if (table.get_flag("egress")) {
+    const std::set<size_t> targets(fault.host_indices.begin(), fault.host_indices.end());
+    if (!scenario.hosts[*targets.begin()].egress_link_index)
+      table.throw_error("egress", "requires a group with egress_link_class");
+    std::erase_if(directions, [&](LinkDirection direction) {
+      const ScenarioLink& link = scenario.links[direction.link_index];
+      return !link.egress_link_index || !targets.contains(link.upstream_host_index);
+    });
+  }
+  // A link between two targets is listed twice.
+  std::sort(directions.begin(), directions.end());
+  directions.erase(std::unique(directions.begin(), directions.end()), directions.end());
+}
+
 void read_action_parameters(TableReader& table, const Scenario& scenario, Fault& fault) {
   switch (fault.action) {
     case FaultAction::kPartition:
       add_partition_directions(table, scenario, fault);
       break;
     case FaultAction::kLinkDown:
-      add_interface_directions(
-          table, scenario,
-          table.get_choice<Selection>("direction", {"both", "uplink", "downlink"}, Selection::kBoth), fault);
+      add_interface_directions(table, scenario, read_link_direction(table), fault);
+      break;
+    case FaultAction::kAddLoss:
+      read_added_loss(table, scenario, fault);
       break;
     case FaultAction::kNatRebind:
       add_interface_directions(table, scenario, Selection::kFirst, fault);

@@ -31,14 +31,16 @@ HopPlan plan_hops(const Scenario& scenario) {
   }
   HopPlan plan;
   for (const SharedLink& link : scenario.shared_links) plan.hops.push_back({link.parameters, link.seed});
-  std::map<std::optional<size_t>, uint32_t> remote_hop_indices;  // By interface. Such a hop only delays.
+  // By interface and RTT. Such a hop only delays.
+  std::map<std::pair<std::optional<size_t>, Duration>, uint32_t> remote_hop_indices;
   plan.routes.resize(scenario.links.size());
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];
     std::vector<uint32_t>& route = plan.routes[index];
     for (const size_t hop_index : link.list_shared_links()) route.push_back(static_cast<uint32_t>(hop_index));
     if (link.remote_rtt > 0s) {
-      const auto [entry, is_new] = remote_hop_indices.try_emplace(link.primary_link_index, plan.hops.size());
+      const auto [entry, is_new] =
+          remote_hop_indices.try_emplace({link.primary_link_index, *link.remote_rtt}, plan.hops.size());
       const DirectionParameters direction{.delay = *link.remote_rtt / 2, .mtu_bytes = SIZE_MAX};
       if (is_new) plan.hops.push_back({{direction, direction}});
       route.insert(route.begin() + (link.egress_link_index ? 1 : 0), entry->second);

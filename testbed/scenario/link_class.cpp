@@ -39,6 +39,18 @@ void read_cycles(TableReader& table, LinkClass& link_class) {
   }
 }
 
+TcpFlowParameters read_tcp_flows(TableReader& table) {
+  TcpFlowParameters flows{.count = table.get_integer("tcp_flow_count", {0, kMaxTcpFlowCount}, 0)};
+  if (flows.count == 0) return flows;
+  flows.algorithm = table.get_choice<TcpAlgorithm>("tcp_algorithm", {"cubic", "bbr"}, TcpAlgorithm::kCubic);
+  if (table.has_key("tcp_start_s")) flows.start_time = table.get_seconds("tcp_start_s");
+  if (!table.has_key("tcp_on_s")) return flows;
+  flows.on_time = from_seconds(table.get_number("tcp_on_s", kCycleIntervalLimits));
+  if (table.has_key("tcp_off_s"))
+    flows.off_time = from_seconds(table.get_number("tcp_off_s", kCycleIntervalLimits));
+  return flows;
+}
+
 Duration sample_milliseconds(const Interval& interval, Random& random) {
   return Duration(std::llround(1e6 * interval.sample_log_uniform(random)));
 }
@@ -74,6 +86,9 @@ LinkClass read_link_class(TableReader table) {
                              "cross_traffic_mbps",
                              "tcp_flow_count",
                              "tcp_algorithm",
+                             "tcp_start_s",
+                             "tcp_on_s",
+                             "tcp_off_s",
                              "policer_mbps",
                              "policer_burst_bytes",
                              "reorder_rate",
@@ -103,11 +118,7 @@ LinkClass read_link_class(TableReader table) {
     table.add_warning("ecn", "has no effect with queue = \"fifo\"");
   read_loss(table, link_class);
   read_cycles(table, link_class);
-  link_class.tcp_flows.count = table.get_integer("tcp_flow_count", {0, kMaxTcpFlowCount}, 0);
-  if (link_class.tcp_flows.count > 0) {
-    link_class.tcp_flows.algorithm =
-        table.get_choice<TcpAlgorithm>("tcp_algorithm", {"cubic", "bbr"}, TcpAlgorithm::kCubic);
-  }
+  link_class.tcp_flows = read_tcp_flows(table);
   if (table.has_key("policer_mbps")) {
     link_class.policer_burst_bytes = table.get_interval("policer_burst_bytes", {1500, 1e12}, 65'536);
   }

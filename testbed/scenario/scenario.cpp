@@ -44,7 +44,8 @@ Scenario expand_document(const toml::table& document, std::optional<uint64_t> se
   TableReader root(document, "", scenario.warnings);
   if (root.get_integer("schema_version", {0, 1e6}) != 1) root.throw_error("schema_version", "must be 1");
   root.reject_unknown_keys({"schema_version", "name", "description", "seed", "run", "link_classes",
-                            "node_groups", "links", "content", "client_groups", "faults", "criteria"});
+                            "node_groups", "region_rtts", "links", "content", "client_groups", "faults",
+                            "criteria"});
   scenario.name = root.get_string("name", "scenario");
   scenario.description = root.get_string("description", "");
   scenario.seed = seed.value_or(root.get_seed("seed", 1));
@@ -58,6 +59,7 @@ Scenario expand_document(const toml::table& document, std::optional<uint64_t> se
   expand_tables(root, "node_groups", state, expand_node_group);
   if (scenario.groups.empty()) root.throw_error("node_groups", "is required");
   assign_regions(state);
+  expand_tables(root, "region_rtts", state, expand_region_rtts);
   expand_tables(root, "links", state, expand_links);
   expand_tables(root, "content", state, expand_content);
   expand_tables(root, "client_groups", state, expand_client_group);

@@ -79,6 +79,8 @@ struct ScenarioHost {
   std::optional<size_t> egress_link_index;   ///< In Scenario::shared_links.
   std::optional<size_t> service_area_index;  ///< Set for a router that clients can discover.
   uint64_t cache_bytes = 0;                  ///< 0: the default of the daemon.
+  uint64_t disk_cache_bytes = 0;             ///< 0: no disk tier.
+  std::optional<double> egress_limit_bps;    ///< The router's --egress-limit.
   Duration clock_offset{};                   ///< Added to the wall clock of a node.
   FetchPlan fetch;                           ///< Clients only.
 };
@@ -102,8 +104,9 @@ struct ScenarioLink {
   uint64_t downlink_seed = 0;  ///< For LinkModel.
   uint64_t uplink_seed = 0;
 
+  std::optional<size_t> egress_link_index;  ///< In Scenario::shared_links. That of the upstream host.
+
   // The other members apply to clients only.
-  std::optional<size_t> egress_link_index;  ///< In Scenario::shared_links.
   std::optional<size_t> shared_link_index;
 
   /// The links to the interface's alternate routers follow this one, and use its access link.
@@ -170,6 +173,7 @@ enum class FaultAction : uint8_t {
   kCorruptStorage,
   kSetRate,
   kStepClock,
+  kAddLoss,
 };
 
 /// Returns the value of the `action` key.
@@ -191,11 +195,11 @@ struct Fault {
   std::optional<Duration> duration;  ///< nullopt: permanent.
   std::vector<size_t> host_indices;
 
-  /// kPartition and kLinkDown: the directions to block. kSetMtu: both directions of each link. kNatRebind:
-  /// the uplink of each link whose downstream end changes its address.
+  /// kPartition and kLinkDown: the directions to block. kSetMtu: both directions of each link. kAddLoss: the
+  /// lossy directions. kNatRebind: the uplink of each link whose downstream end changes its address.
   std::vector<LinkDirection> link_directions;
   size_t mtu_bytes = 0;      ///< kSetMtu
-  double probability = 0;    ///< kCorruptPayload
+  double probability = 0;    ///< kCorruptPayload and kAddLoss
   size_t content_index = 0;  ///< kCorruptStorage
   uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
   Duration clock_step{};     ///< kStepClock

@@ -10,6 +10,36 @@ bool has_upstream_link(const Scenario& scenario, size_t host_index, size_t upstr
   });
 }
 
+void read_router_keys(TableReader& table, const HostGroup& group, Scenario& scenario) {
+  const double disk_cache_mib = table.get_number("disk_cache_mib", {1, 1e8}, 0);
+  const double egress_limit_mbps = table.get_number("egress_limit_mbps", {0.1, 1e7}, 0);
+  for (ScenarioHost& host : std::span(scenario.hosts).subspan(group.first_host_index, group.count)) {
+    host.disk_cache_bytes = static_cast<uint64_t>(disk_cache_mib * (1 << 20));
+    if (egress_limit_mbps > 0) host.egress_limit_bps = 1e6 * egress_limit_mbps;
+  }
+}
+
+void add_node_link(ExpansionState& state, size_t host_index, size_t upstream_host_index, size_t class_index,
+                   std::optional<size_t> egress_link_index) {
+  add_link(state, host_index, upstream_host_index, class_index);
+  ScenarioLink& link = state.scenario.links.back();
+  link.egress_link_index = egress_link_index;
+  const Duration region_delay = find_region_rtt(state, host_index, upstream_host_index).value_or(0s) / 2;
+  link.parameters.downlink.delay += region_delay;
+  link.parameters.uplink.delay += region_delay;
+}
+
+/// Returns whether the links cross the egress links of `upstream`.
+bool read_egress_flag(TableReader& table, const Scenario& scenario, const HostGroup& upstream) {
+  if (!table.get_flag("egress")) return false;
+  const std::optional<size_t> link_index = scenario.hosts[upstream.first_host_index].egress_link_index;
+  if (!link_index) table.throw_error("egress", "requires an upstream group with egress_link_class");
+  if (scenario.shared_links[*link_index].parameters.is_udp_blocked)
+    table.throw_error("egress",
+                      "requires an egress_link_class that allows UDP, because only clients use TCP");
+  return true;
+}
+
 }  // namespace
 
 HostGroup add_group(TableReader& table, Scenario& scenario, HostRole role, uint64_t cache_bytes) {
@@ -70,14 +100,15 @@ size_t add_shared_link(ExpansionState& state, SharedLink link) {
 }
 
 void expand_node_group(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys(
-      {"name", "role", "count", "cache_mib", "region_count", "egress_link_class", "clock_offset_ms"});
+  table.reject_unknown_keys({"name", "role", "count", "cache_mib", "region_count", "egress_link_class",
+                             "clock_offset_ms", "disk_cache_mib", "egress_limit_mbps"});
   const auto role = table.get_choice<HostRole>("role", {"origin", "router"});
   const double cache_mib = table.get_number("cache_mib", {1, 1e8}, role == HostRole::kRouter ? 1024 : 0);
   const HostGroup group =
       add_group(table, state.scenario, role, static_cast<uint64_t>(cache_mib * (1 << 20)));
   state.region_counts.push_back(table.get_integer("region_count", {1, static_cast<double>(group.count)}, 0));
   state.scenario.region_count = std::max(state.scenario.region_count, state.region_counts.back());
+  if (role == HostRole::kRouter) read_router_keys(table, group, state.scenario);
   const Interval offset_ms = table.get_linear_interval("clock_offset_ms", kClockOffsetLimitsMs, 0);
   // The offsets have their own generator, so that they do not resample the egress links.
   Random clock_random(~Random(state.random)());
@@ -92,19 +123,9 @@ void expand_node_group(TableReader& table, ExpansionState& state) {
   }
 }
 
-void assign_regions(ExpansionState& state) {
-  Scenario& scenario = state.scenario;
-  for (size_t host_index = 0; host_index < scenario.hosts.size(); ++host_index) {
-    ScenarioHost& host = scenario.hosts[host_index];
-    const HostGroup& group = scenario.groups[host.group_index];
-    if (state.region_counts[host.group_index] > 0) {
-      host.region_index = (host_index - group.first_host_index) * scenario.region_count / group.count;
-    }
-  }
-}
-
 void expand_links(TableReader& table, ExpansionState& state) {
-  table.reject_unknown_keys({"downstream", "upstream", "link_class", "degree", "offset", "same_region"});
+  table.reject_unknown_keys(
+      {"downstream", "upstream", "link_class", "degree", "offset", "same_region", "egress"});
   const Scenario& scenario = state.scenario;
   const auto downstream_index = table.get_choice<size_t>("downstream", list_names(scenario.groups));
   const auto upstream_index = table.get_choice<size_t>("upstream", list_names(scenario.groups));
@@ -116,6 +137,7 @@ void expand_links(TableReader& table, ExpansionState& state) {
   const size_t degree = table.get_integer("degree", {1, static_cast<double>(upstream.count)}, 1);
   const size_t offset = table.get_integer("offset", {0, kMaxHostCount}, 0);
   const bool is_in_same_region = read_same_region(table, state, downstream_index, upstream_index);
+  const bool uses_egress_link = read_egress_flag(table, scenario, upstream);
   check_link_count(table, "degree", scenario.links.size() + (downstream.count * degree));
 
   size_t skipped_count = 0;
@@ -129,7 +151,8 @@ void expand_links(TableReader& table, ExpansionState& state) {
           has_upstream_link(scenario, peer_index, host_index)) {
         ++skipped_count;
       } else {
-        add_link(state, host_index, peer_index, class_index);
+        add_node_link(state, host_index, peer_index, class_index,
+                      uses_egress_link ? scenario.hosts[peer_index].egress_link_index : std::nullopt);
       }
     }
   }

@@ -88,12 +88,16 @@ Result<Node*> SimulatedDaemon::create_origin() {
 }
 
 Result<Node*> SimulatedDaemon::create_router() {
-  const SimulationContext& context = get_context();
+  SimulationContext& context = get_context();
   RouterOptions options;
   options.faces = make_simulated_face_options(context, Role::kRouter, get_host_id(), get_start_count());
   options.faces.member_id = make_simulated_face_options(context, Role::kRouter, get_host_id(), 0).node_id;
   options.faces.probe_clock = ProbeClock(get_clock_offset());
   options.cache_size_bytes = get_host().cache_bytes;
+  options.egress_limit_bps = get_host().egress_limit_bps;
+  if (get_host().disk_cache_bytes > 0)
+    options.disk_cache = {&disk_, &context.network.get_executor(get_host_id()), "/cache",
+                          get_host().disk_cache_bytes};
   if (const std::optional<size_t> area_index = get_host().service_area_index) {
     options.discovery = {
         context.network.get_address(get_host_id()),

@@ -33,9 +33,9 @@ Simulation::Simulation(const Scenario& scenario, SimulationOptions options)
 
 Result<> Simulation::run_setup() {
   if (context_.network_options.payload_mode == PayloadMode::kOmitted && needs_payload(*context_.scenario)) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the payload cannot be omitted: a fault corrupts it, or restarts a client with a file output");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the payload cannot be omitted: a router has disk_cache_mib, or a fault corrupts the "
+                      "payload or restarts a client with a file output");
   }
   RANKCAST_RETURN_IF_ERROR(pack_trees(context_));
   RANKCAST_RETURN_IF_ERROR(import_initial_contents(context_, daemons_));

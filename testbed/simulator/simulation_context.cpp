@@ -71,7 +71,8 @@ void build_network(const Scenario& scenario, Network& network) {
 }  // namespace
 
 bool needs_payload(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.faults,
+  return std::ranges::any_of(scenario.hosts, &ScenarioHost::disk_cache_bytes) ||
+         std::ranges::any_of(scenario.faults,
                              [&](const Fault& fault) { return acts_on_payload(scenario, fault); });
 }
 

@@ -75,11 +75,9 @@ void Simulation::apply_link_fault(const Fault& fault, const LinkDirection& targe
   LinkModel& model = get_network().get_link_model(to_link_id(target.link_index), target.direction);
   if (fault.action == FaultAction::kNatRebind) {
     get_network().rebind_nat(to_link_id(target.link_index));
-  } else if (fault.action == FaultAction::kSetMtu) {
-    const LinkParameters& parameters = context_.scenario->links[target.link_index].parameters;
-    model.set_mtu(is_active ? fault.mtu_bytes : parameters.get_direction(target.direction).mtu_bytes);
   } else {
-    model.update_blocks(is_active);
+    const LinkParameters& parameters = context_.scenario->links[target.link_index].parameters;
+    apply_fault_to_model(fault, is_active, parameters.get_direction(target.direction), model);
   }
 }
 

@@ -157,6 +157,16 @@ TEST(QueuedLinkTest, CrossTrafficTakesItsRateFromAFifo) {
   EXPECT_NEAR(collect_packets(link).size(), 7000, 30);
 }
 
+TEST(TcpFlowParametersTest, FlowsAlternateBetweenSendingAndPausing) {
+  const TcpFlowParameters flows{.count = 3, .start_time = 1s, .on_time = 2s, .off_time = 5s};
+  Duration time{};
+  for (const auto& [count, change_time] : {std::pair(0, 1s), {3, 3s}, {0, 8s}, {3, 10s}, {0, 15s}}) {
+    EXPECT_EQ(flows.get_active_count(time), count);
+    time = flows.get_next_change(time);
+    EXPECT_EQ(time, change_time);
+  }
+}
+
 struct TcpFlowResult {
   double rate_mbps = 0;
   double queue_delay_ms = 0;

@@ -106,6 +106,35 @@ TEST(ScenarioTest, PartitionWithClientsBlocksOnlyTheLinksThatLeaveTheRegion) {
   EXPECT_THAT(scenario.faults[0].link_directions, testing::UnorderedElementsAreArray(expected_directions));
 }
 
+TEST(ScenarioTest, RegionsSetTheHomesOfClientsAndTheRoundTripsOfLinks) {
+  const Scenario scenario = parse_scenario(R"(schema_version = 1
+link_classes.lan = {downlink_mbps = 10, uplink_mbps = 5, rtt_ms = 20}
+node_groups = [{name = "edge", role = "router", count = 4, region_count = 4}, {name = "origin", role = "origin", count = 1}]
+region_rtts = [{regions = [1], rtt_ms = 100}, {regions = [2], other_regions = [1], rtt_ms = 10}]
+links = [{downstream = "edge", upstream = "edge", link_class = "lan", offset = 1}]
+content = [{name = "patch", size_bytes = 1}]
+[[client_groups]]
+name = "console"
+count = 2
+content = "patch"
+regions = [1, 3]
+interfaces = [{link_class = "lan", router_group = "edge", discovery = true}]
+)")
+                                .value();
+  const auto get_delay = [](const ScenarioLink& link) { return link.parameters.uplink.delay; };
+  std::vector<Duration> delays;
+  std::ranges::transform(std::span(scenario.links).first(4), std::back_inserter(delays), get_delay);
+  EXPECT_THAT(delays, ElementsAre(60ms, 15ms, 10ms, 10ms));
+  const auto list_remote_rtts = [&](size_t host_index) {
+    std::vector<Duration> rtts(4);
+    for (const size_t index : scenario.list_host_links(host_index))
+      rtts[scenario.links[index].upstream_host_index] = scenario.links[index].remote_rtt.value_or(0s);
+    return rtts;
+  };
+  EXPECT_THAT(list_remote_rtts(5), ElementsAre(100ms, 0ms, 10ms, 100ms));
+  EXPECT_THAT(list_remote_rtts(6), ElementsAre(60ms, 100ms, 60ms, 0ms));
+}
+
 TEST(ScenarioTest, ShippedScenariosLoadWithoutWarnings) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(RANKCAST_SCENARIO_DIRECTORY)) {
     if (entry.path().extension() != ".toml") continue;

@@ -34,6 +34,7 @@ criteria = [{{metric = "send_amplification", groups = ["console"], min = 1.04}},
 fast = {{downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}}
 slow = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0}}
 busy = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0, queue = "fq_codel", tcp_flow_count = 4}}
+stopping = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0, queue = "fq_codel", tcp_flow_count = 36, tcp_start_s = 1, tcp_on_s = 3}}
 home = {{downlink_mbps = 4, uplink_mbps = 4, rtt_ms = 4, queue = "fq_codel", ecn = true, nat = true, loss_rate = 0.1}}
 )",
                                    text.edge_keys, text.content_keys, text.client_count, text.interface_keys,
@@ -63,6 +64,81 @@ TEST(SharedLinkTest, TcpFlowsTakeTheirPartOfALink) {
   EXPECT_NEAR(run.evaluation.fair_schedule.fair_times_s[0], 8, 1e-6);
   EXPECT_GT(get_slowest_console_s(run), 7);
   EXPECT_THAT(run.get_metric("link_utilization"), testing::AllOf(testing::Gt(0.7), testing::Lt(1.001)));
+}
+
+TEST(SharedLinkTest, TcpFlowsSendOnlyBetweenTheirStartAndTheirStop) {
+  const SimulatedRun run = simulate_contention({.edge_keys = "egress_link_class = 'stopping'"});
+  ASSERT_TRUE(run.has_passed()) << run.summary;
+  const SharedLinkRecord& link = run.record.shared_links[0];
+  ASSERT_EQ(link.first_interval_index, 0);
+  ASSERT_GT(link.tcp_flow_bytes.size(), 10);
+  for (size_t index = 0; index < link.tcp_flow_bytes.size(); ++index) {
+    if (index == 8) continue;  // The queue drains.
+    EXPECT_EQ(link.tcp_flow_bytes[index] > 0, index >= 2 && index < 8) << index;
+  }
+}
+
+TEST(SharedLinkTest, AnEgressLimitLimitsAllClientsTogether) {
+  const SimulatedRun run = simulate_contention({.edge_keys = "egress_limit_mbps = 8"});
+  ASSERT_TRUE(run.has_passed()) << run.summary;
+  EXPECT_THAT(get_slowest_console_s(run), testing::AllOf(testing::Gt(4), testing::Lt(6)));
+}
+
+TEST(SharedLinkTest, AddedLossAppliesToEachKindOfLinkUntilItIsReverted) {
+  for (const char* edge_keys : {"cache_mib = 64", "egress_link_class = 'fast'"}) {
+    const auto get_amplification = [&](double duration_s) {
+      const SimulatedRun run = simulate_contention(
+          {.interface_keys = "link_class = 'slow'",
+           .edge_keys = edge_keys,
+           .faults =
+               fmt::format("{{at_s = 0, action = 'add_loss', group = 'console', direction = 'downlink', "
+                           "probability = 0.1, duration_s = {}}}",
+                           duration_s)});
+      EXPECT_TRUE(run.has_passed()) << run.summary;
+      return run.evaluation.criteria[0].value.value_or(0);
+    };
+    EXPECT_GT(get_amplification(100), 1.04 / 0.9) << edge_keys;
+    EXPECT_LT(get_amplification(0.001), 1.04 / 0.9) << edge_keys;
+  }
+}
+
+constexpr std::string_view kTwoEdgeText = R"(schema_version = 1
+link_classes.fast = {{downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 10}}
+link_classes.slow = {{downlink_mbps = 8, uplink_mbps = 8, rtt_ms = 0}}
+node_groups = [{{name = "origin", role = "origin", count = 1, egress_link_class = "slow"}},
+               {{name = "edge", role = "router", count = 2, region_count = 2, {}}}]
+links = [{{downstream = "edge", upstream = "origin", link_class = "fast", egress = true}}]
+content = [{{name = "patch", size_bytes = 4_000_000}}]
+criteria = [{{metric = "completion_time_s", groups = ["first"], max = 60}},
+            {{metric = "completion_time_s", groups = ["second"], max = 60}}]
+[[client_groups]]
+name = "first"
+content = "patch"
+count = 2
+regions = [0, 1]
+interfaces = [{{router_group = "edge", link_class = "fast"}}]
+[[client_groups]]
+name = "second"
+content = "patch"
+count = 1
+arrival = {{start_s = 20}}
+interfaces = [{{router_group = "edge", link_class = "fast"}}]
+)";
+
+TEST(SharedLinkTest, LinksBetweenNodesShareTheEgressLinkOfTheUpstreamNode) {
+  const SimulatedRun run = simulate_text(fmt::format(kTwoEdgeText, "cache_mib = 64"), {});
+  ASSERT_TRUE(run.has_passed()) << run.summary;
+  EXPECT_THAT(run.evaluation.criteria[0].value.value_or(0), testing::AllOf(testing::Gt(8), testing::Lt(12)));
+}
+
+TEST(SharedLinkTest, ADiskTierSparesTheUplinkOfASmallCache) {
+  const auto get_second_time_s = [](std::string_view edge_keys) {
+    const SimulatedRun run = simulate_text(fmt::format(kTwoEdgeText, edge_keys), {});
+    EXPECT_TRUE(run.has_passed()) << run.summary;
+    return run.evaluation.criteria[1].value.value_or(0);
+  };
+  EXPECT_GT(get_second_time_s("cache_mib = 2"), 2);
+  EXPECT_LT(get_second_time_s("cache_mib = 2, disk_cache_mib = 16"), 1);
 }
 
 TEST(SharedLinkTest, TheHtmlReportChartsCompletionsAndEachClassOfSharedLinks) {
