@@ -4,12 +4,16 @@
 
 namespace rankcast::testbed {
 
-void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
+void add_scenario_input(CLI::App& command, ScenarioArguments& arguments) {
   command.add_option("SCENARIO", arguments.scenario_path, "The scenario file (TOML)")
       ->required()
       ->type_name("FILE");
-  add_report_options(command, arguments.reports);
   command.add_option("--seed", arguments.seed, "Replace the scenario's seed")->type_name("N");
+}
+
+void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
+  add_scenario_input(command, arguments);
+  add_report_options(command, arguments.reports);
 }
 
 void add_report_options(CLI::App& command, ReportOptions& reports) {

@@ -9,6 +9,7 @@ namespace rankcast::testbed {
 
 void add_run_command(CLI::App& app, int& exit_code);
 void add_simulate_command(CLI::App& app, int& exit_code);
+void add_limits_command(CLI::App& app, int& exit_code);
 void add_check_command(CLI::App& app, int& exit_code);
 void add_merge_command(CLI::App& app, int& exit_code);
 void add_link_command(CLI::App& app, int& exit_code);
@@ -21,6 +22,10 @@ struct ScenarioArguments {
   ReportOptions reports;
 };
 
+/// Adds the scenario and its seed.
+void add_scenario_input(CLI::App& command, ScenarioArguments& arguments);
+
+/// Adds the input and the report options.
 void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments);
 void add_report_options(CLI::App& command, ReportOptions& reports);
 

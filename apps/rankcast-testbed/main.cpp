@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
   const auto add_commands = [&exit_code](CLI::App& app) {
     rankcast::testbed::add_run_command(app, exit_code);
     rankcast::testbed::add_simulate_command(app, exit_code);
+    rankcast::testbed::add_limits_command(app, exit_code);
     rankcast::testbed::add_check_command(app, exit_code);
     rankcast::testbed::add_merge_command(app, exit_code);
     rankcast::testbed::add_link_command(app, exit_code);

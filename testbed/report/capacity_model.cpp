@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "testbed/report/cache_fills.hpp"
 #include "testbed/report/flow_network.hpp"
 
 namespace rankcast::testbed {
@@ -32,9 +33,11 @@ struct AccessPath {
 /// Maximum flows through the origins and routers, while none of their links changes.
 class CapacityModel::Backbone {
  public:
-  Backbone(const Scenario& scenario, const FaultState& faults, Duration time, PrivateLinkShare share)
+  Backbone(const Scenario& scenario, const FaultState& faults, const CacheFills* cache_fills, Duration time,
+           PrivateLinkShare share)
       : scenario_(&scenario),
         faults_(&faults),
+        cache_fills_(cache_fills),
         version_(faults.get_backbone_version()),
         network_(faults.get_node_count()) {
     for (size_t node_index = 0; node_index < faults.get_node_count(); ++node_index) {
@@ -56,6 +59,10 @@ class CapacityModel::Backbone {
     return time < next_change_ && version_ == faults_->get_backbone_version();
   }
 
+  double compute_node_flow_bps(size_t content_index, size_t node_index) {
+    return get_content_flows(content_index).get_node_flow_bps(node_index);
+  }
+
   double compute_flow_bps(size_t content_index, std::span<const AccessPath> paths) {
     ContentFlows& flows = get_content_flows(content_index);
     double access_capacity = 0;
@@ -63,9 +70,8 @@ class CapacityModel::Backbone {
     for (const AccessPath& path : paths) {
       double best_node_flow = 0;
       for (const SinkArc& arc : path.egress_arcs) {
-        std::optional<double>& node_flow = flows.node_flows[arc.vertex_index];
-        if (!node_flow) node_flow = flows.network.compute_max_flow({{{arc.vertex_index, kMaxCapacityBps}}});
-        best_node_flow = std::max(best_node_flow, std::min(*node_flow, arc.capacity));
+        best_node_flow =
+            std::max(best_node_flow, std::min(flows.get_node_flow_bps(arc.vertex_index), arc.capacity));
       }
       if (best_node_flow <= 0) continue;
       access_capacity += path.capacity_bps;
@@ -80,6 +86,12 @@ class CapacityModel::Backbone {
   struct ContentFlows {
     FlowNetwork network;
     std::vector<std::optional<double>> node_flows;  ///< The maximum flow into each node alone.
+
+    double get_node_flow_bps(size_t node_index) {
+      std::optional<double>& flow_bps = node_flows[node_index];
+      if (!flow_bps) flow_bps = network.compute_max_flow({{{node_index, kMaxCapacityBps}}});
+      return *flow_bps;
+    }
   };
 
   static double compute_path_flow_bps(FlowNetwork& network, std::span<const AccessPath> paths) {
@@ -113,11 +125,16 @@ class CapacityModel::Backbone {
     ContentFlows flows{network_, std::vector<std::optional<double>>(faults_->get_node_count())};
     for (const size_t origin_index : scenario_->contents[content_index].origin_host_indices)
       flows.network.add_source(origin_index);
+    if (cache_fills_ != nullptr) {
+      for (const size_t router_index : cache_fills_->list_holders(content_index))
+        flows.network.add_source(router_index);
+    }
     return contents_.emplace(content_index, std::move(flows)).first->second;
   }
 
   const Scenario* scenario_;
   const FaultState* faults_;
+  const CacheFills* cache_fills_;
   uint64_t version_;
   FlowNetwork network_;
   Duration next_change_ = Duration::max();
@@ -140,7 +157,8 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRec
   return events;
 }
 
-CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record, PrivateLinkShare share)
+CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record, PrivateLinkShare share,
+                             RouterCaches caches)
     : scenario_(&scenario),
       share_(share),
       faults_(scenario),
@@ -154,6 +172,7 @@ CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record, 
     if (publish.outcome == Outcome::kSuccess)
       publish_times_[publish.object_index] = from_seconds(publish.end_s);
   }
+  if (caches == RouterCaches::kFilled) cache_fills_ = std::make_unique<CacheFills>(scenario, publish_times_);
 }
 
 CapacityModel::~CapacityModel() = default;
@@ -163,15 +182,18 @@ void CapacityModel::sweep_timeline(const std::function<bool(Duration)>& advance_
   const auto sweep_to = [&](Duration end_time) {
     while (time < end_time) {
       if (!backbone_ || !backbone_->is_valid_at(time))
-        backbone_ = std::make_unique<Backbone>(*scenario_, faults_, time, share_);
+        backbone_ = std::make_unique<Backbone>(*scenario_, faults_, cache_fills_.get(), time, share_);
       time = std::min(end_time, backbone_->get_next_change());
+      if (cache_fills_) time = std::min(time, cache_fills_->start_interval(*this));
       if (!advance_to(time)) return false;
+      if (cache_fills_ && cache_fills_->finish_interval(time)) backbone_.reset();
     }
     return true;
   };
   for (const FaultEvent& event : events_) {
     if (!sweep_to(event.time)) return;
     faults_.apply_event(event);
+    if (cache_fills_) cache_fills_->clear_crashed_caches(faults_);
   }
   sweep_to(time + kHorizonFactor * scenario_->run.timeout);
 }
@@ -185,6 +207,10 @@ Capacity CapacityModel::get_shared_capacity(std::optional<size_t> shared_link_in
   if (!shared_link_index) return {.rate_bps = kMaxCapacityBps};
   return get_capacity(scenario_->shared_links[*shared_link_index].parameters.downlink, time,
                       faults_.get_shared_link_rate_factor(*shared_link_index));
+}
+
+double CapacityModel::compute_node_flow_bps(size_t content_index, size_t node_index) {
+  return backbone_->compute_node_flow_bps(content_index, node_index);
 }
 
 Capacity CapacityModel::compute_client_flow(const ScenarioHost& client, Duration time) {

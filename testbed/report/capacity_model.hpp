@@ -22,15 +22,21 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRec
 /// What a client gets of an access link or a link between nodes that has TCP flows.
 enum class PrivateLinkShare : uint8_t { kAll, kFair };
 
+/// kFilled: a router that holds a whole content is a source of it, like an origin.
+enum class RouterCaches : uint8_t { kIgnored, kFilled };
+
+class CacheFills;
+
 class CapacityModel {
  public:
   /// Only the publishes of `record` are used.
   CapacityModel(const Scenario& scenario, const RunRecord& record,
-                PrivateLinkShare share = PrivateLinkShare::kAll);
+                PrivateLinkShare share = PrivateLinkShare::kAll,
+                RouterCaches caches = RouterCaches::kIgnored);
   ~CapacityModel();
 
-  /// Divides the time from 0 into intervals in which no fault and no link between nodes changes. Calls
-  /// `advance_to` with the end of each, until it returns false. The getters apply within that interval.
+  /// Divides the time from 0 into intervals in which no fault, no link between nodes and no source changes.
+  /// Calls `advance_to` with the end of each, until it returns false. The getters apply within that interval.
   void sweep_timeline(const std::function<bool(Duration end_time)>& advance_to);
 
   [[nodiscard]] const Scenario& get_scenario() const { return *scenario_; }
@@ -43,6 +49,9 @@ class CapacityModel {
   /// Returns the maximum flow from the origins of the client's object, without other clients.
   Capacity compute_client_flow(const ScenarioHost& client, Duration time);
 
+  /// Returns the maximum flow of a content into one origin or router.
+  double compute_node_flow_bps(size_t content_index, size_t node_index);
+
  private:
   class Backbone;
 
@@ -50,7 +59,8 @@ class CapacityModel {
   PrivateLinkShare share_;
   FaultState faults_;
   std::vector<FaultEvent> events_;
-  std::vector<Duration> publish_times_;  ///< By object.
+  std::vector<Duration> publish_times_;      ///< By object.
+  std::unique_ptr<CacheFills> cache_fills_;  ///< Null with RouterCaches::kIgnored.
   std::unique_ptr<Backbone> backbone_;
 };
 

@@ -1,6 +1,7 @@
 #include "testbed/report/evaluation.hpp"
 
 #include <algorithm>
+#include <future>
 
 namespace rankcast::testbed {
 namespace {
@@ -68,10 +69,12 @@ const std::vector<double>& Evaluation::get_sorted_samples(std::string_view metri
 }
 
 Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record) {
+  auto limits = std::async(std::launch::async, [&] { return compute_schedule_limits(scenario, record); });
   Evaluation evaluation{.verdict = Verdict::kPassed,
                         .invalid_reasons = list_invalid_reasons(sum_emulators(record.emulators)),
                         .ideal_fetches = compute_ideal_fetches(scenario, record),
-                        .fair_schedule = compute_fair_schedule(scenario, record)};
+                        .fair_schedule = compute_fair_schedule(scenario, record),
+                        .limits = limits.get()};
   // The fluid model continues after a timeout, but the links' loads do not.
   if (std::ranges::count(record.clients, Outcome::kUnfinished, &ClientRecord::outcome) > 0) {
     for (std::vector<SaturatedPeriod>& periods : evaluation.fair_schedule.saturated_periods) {
@@ -82,7 +85,9 @@ Evaluation evaluate_run(const Scenario& scenario, const RunRecord& record) {
   const MetricInput input{.scenario = &scenario,
                           .record = &record,
                           .ideal_fetches = evaluation.ideal_fetches,
-                          .fair_schedule = &evaluation.fair_schedule};
+                          .fair_schedule = &evaluation.fair_schedule,
+                          .limits = &evaluation.limits};
+  evaluation.crowd_times = compute_crowd_times(input);
   for (const MetricDefinition& definition : get_metric_definitions()) {
     evaluation.metrics.push_back({definition.name, collect_sorted_samples(definition, input)});
   }

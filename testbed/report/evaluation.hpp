@@ -31,6 +31,8 @@ struct Evaluation {
   std::vector<MetricSamples> metrics;     ///< All metrics, over all applicable groups.
   std::vector<IdealFetch> ideal_fetches;  ///< One per element of RunRecord::clients.
   FairSchedule fair_schedule;
+  ScheduleLimits limits;
+  std::optional<CrowdTimes> crowd_times;
 
   [[nodiscard]] const std::vector<double>& get_sorted_samples(std::string_view metric_name) const;
 };

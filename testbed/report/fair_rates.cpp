@@ -8,7 +8,22 @@
 
 namespace rankcast::testbed {
 
-size_t FairRates::add_client(std::span<const InterfaceDemand> interfaces, double max_total_bps) {
+FairRates::FairRates(const CapacityModel& capacities, Duration time, FairnessUnit unit,
+                     std::span<FluidClient> clients, std::set<EgressSet>& saturated_sets)
+    : capacities_(&capacities), time_(time) {
+  std::vector<size_t> first_flow_indices;
+  first_flow_indices.reserve(clients.size());
+  for (const FluidClient& client : clients) first_flow_indices.push_back(add_client(client, unit));
+  compute_rates(saturated_sets);
+  for (size_t index = 0; index < clients.size(); ++index) {
+    size_t flow_index = first_flow_indices[index];
+    clients[index].assign_rates([&](const InterfaceDemand&) { return solver_.get_rate(flow_index++); });
+  }
+}
+
+size_t FairRates::add_client(const FluidClient& client, FairnessUnit unit) {
+  const std::span<const InterfaceDemand> interfaces = client.get_demands();
+  const double max_total_bps = client.get_max_flow_bps();
   double total_bps = 0;
   for (const InterfaceDemand& interface : interfaces)
     total_bps += std::min(interface.max_rate_bps, max_total_bps);
@@ -21,7 +36,10 @@ size_t FairRates::add_client(std::span<const InterfaceDemand> interfaces, double
   }
   size_t flow_index = 0;
   for (const InterfaceDemand& interface : interfaces) {
-    flow_index = solver_.add_flow(std::min(interface.max_rate_bps, max_total_bps));
+    const bool is_continuation = unit == FairnessUnit::kClient && &interface != interfaces.data();
+    flow_index = solver_.add_flow(
+        std::min(interface.max_rate_bps, max_total_bps),
+        is_continuation ? MaxMinSolver::Start::kAfterPrevious : MaxMinSolver::Start::kAtOnce);
     if (interface.max_rate_bps <= 0) continue;
     if (total_index) solver_.add_term(*total_index, flow_index, 1);
     if (interface.shared_link_index)
@@ -49,6 +67,14 @@ void FairRates::compute_rates(std::set<EgressSet>& saturated_sets) {
   for (const auto& [egress_set, index] : egress_constraint_indices_) {
     if (solver_.is_saturated(index)) saturated_sets.insert(egress_set);
   }
+}
+
+std::map<size_t, double> FairRates::list_tcp_shares() const {
+  std::map<size_t, double> shares;
+  for (const auto& [link_index, flow] : tcp_flows_)
+    shares[link_index] =
+        solver_.get_rate(flow.first) * flow.second / std::max(get_capacity_bps(link_index), 1.0);
+  return shares;
 }
 
 std::set<size_t> FairRates::list_saturated_links() const {
@@ -84,7 +110,8 @@ std::optional<std::pair<size_t, double>> FairRates::add_tcp_flows(size_t shared_
   const size_t count =
       capacities_->get_scenario().shared_links[shared_link_index].parameters.downlink.tcp_flows.count;
   if (count == 0) return std::nullopt;
-  return std::pair(solver_.add_flow(get_capacity_bps(shared_link_index)), static_cast<double>(count));
+  return tcp_flows_[shared_link_index] = {solver_.add_flow(get_capacity_bps(shared_link_index)),
+                                          static_cast<double>(count)};
 }
 
 bool FairRates::add_egress_constraint(const EgressSet& egress_set) {

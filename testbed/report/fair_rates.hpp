@@ -1,42 +1,26 @@
-// The max-min fair goodputs of the active interfaces at one instant.
+// The max-min fair goodputs of the active clients at one instant.
 #pragma once
 
 #include <set>
 #include <unordered_map>
 
-#include "testbed/report/capacity_model.hpp"
+#include "testbed/report/fluid_client.hpp"
 #include "testbed/report/max_min_solver.hpp"
 
 namespace rankcast::testbed {
 
-/// Ascending indices in Scenario::shared_links.
-using EgressSet = std::vector<size_t>;
-
-/// What limits the goodput of one interface.
-struct InterfaceDemand {
-  double max_rate_bps = 0;
-  std::optional<size_t> shared_link_index;
-
-  /// The interface may divide its traffic among these links. Equal sets must be one object. nullptr: none.
-  const EgressSet* egress_set = nullptr;
-
-  // The bits that must leave each link per bit of goodput.
-  double shared_weight = 1;
-  double egress_weight = 1;
-};
+/// What gets an equal share. A client fills its interfaces one after the other.
+enum class FairnessUnit : uint8_t { kInterface, kClient };
 
 class FairRates {
  public:
-  FairRates(const CapacityModel& capacities, Duration time) : capacities_(&capacities), time_(time) {}
+  /// Assigns the rates of `clients`. `saturated_sets` is a guess of the sets of egress links that are
+  /// saturated, and is replaced by the result. A good guess only saves time.
+  FairRates(const CapacityModel& capacities, Duration time, FairnessUnit unit, std::span<FluidClient> clients,
+            std::set<EgressSet>& saturated_sets);
 
-  /// Adds the interfaces of one client, and returns the flow index of the first. The others follow.
-  size_t add_client(std::span<const InterfaceDemand> interfaces, double max_total_bps);
-
-  /// `saturated_sets` is a guess of the sets of egress links that are saturated, and is replaced by the
-  /// result. A good guess only saves time.
-  void compute_rates(std::set<EgressSet>& saturated_sets);
-
-  [[nodiscard]] double get_rate_bps(size_t flow_index) const { return solver_.get_rate(flow_index); }
+  /// Returns the part of each egress or shared link's capacity that its TCP flows use.
+  [[nodiscard]] std::map<size_t, double> list_tcp_shares() const;
 
   /// Returns indices in Scenario::shared_links.
   [[nodiscard]] std::set<size_t> list_saturated_links() const;
@@ -47,6 +31,10 @@ class FairRates {
     const EgressSet* egress_set = nullptr;
     std::vector<std::pair<size_t, double>> flows_and_weights;
   };
+
+  /// Adds the interfaces of one client, and returns the flow index of the first. The others follow.
+  size_t add_client(const FluidClient& client, FairnessUnit unit);
+  void compute_rates(std::set<EgressSet>& saturated_sets);
 
   /// Returns the constraint of a shared link. The first call adds it, with the link's TCP flows.
   size_t get_shared_constraint(size_t shared_link_index);
@@ -73,6 +61,7 @@ class FairRates {
   std::unordered_map<const EgressSet*, size_t> pool_indices_;
   std::vector<Pool> pools_;
   std::set<EgressSet> tcp_egress_sets_;
+  std::map<size_t, std::pair<size_t, double>> tcp_flows_;  ///< By link: the flow's index and its weight.
 };
 
 }  // namespace rankcast::testbed

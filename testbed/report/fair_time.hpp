@@ -2,7 +2,7 @@
 // max-min fair. docs/testbed-reports.md defines it.
 #pragma once
 
-#include "testbed/report/capacity_model.hpp"
+#include "testbed/report/fluid_model.hpp"
 
 namespace rankcast::testbed {
 
@@ -18,10 +18,9 @@ struct FairSchedule {
   std::vector<std::vector<SaturatedPeriod>> saturated_periods;  ///< By shared link, in time order.
 };
 
-/// Of `record`, only the clients' indices and the times of the publishes are used. Where many fetches share
-/// links, events within `relative_tolerance` of their mean duration are handled together.
+/// Of `record`, only the clients' indices and the times of the publishes are used.
 FairSchedule compute_fair_schedule(const Scenario& scenario, const RunRecord& record,
-                                   double relative_tolerance = 0.002);
+                                   double relative_tolerance = kFluidTolerance);
 
 /// Returns the transmitted bytes / the capacity, over the load intervals that `periods` cover completely.
 std::optional<double> compute_utilization(const LinkLoad& load, std::span<const SaturatedPeriod> periods);

@@ -44,7 +44,13 @@ class FlowNetwork {
   /// each of them that the flow does not fill.
   double compute_max_flow(std::span<const SinkArc> sink_arcs, const CutObserver& observe_cut = {});
 
+  /// Adds at most `limit` of flow into the vertex, and returns the amount. The flow stays, although later
+  /// calls may reroute it. Do not mix it with the other queries.
+  double push_flow(size_t vertex_index, double limit);
+
  private:
+  static constexpr size_t kNoArc = -1;
+
   /// Arc i and arc i ^ 1 are each other's reverse.
   struct Arc {
     size_t tail_index = 0;
@@ -55,13 +61,17 @@ class FlowNetwork {
   struct Vertex {
     std::vector<size_t> incoming_arcs;
     bool is_source = false;
+    bool is_exhausted = false;  ///< push_flow() has found that no source reaches it.
     uint64_t last_search_id = 0;
     size_t arc_towards_target = 0;
+    size_t arc_from_source = kNoArc;  ///< Of the latest path through the vertex. These arcs form no cycle.
   };
 
   /// Sends at most `limit` along one path from a source to the vertex, and returns the amount.
   double augment_flow(size_t target_index, double limit);
-  double push_along_path(size_t source_index, size_t target_index, double limit);
+
+  /// Follows `arc_from_source`, and returns 0 if that path is full or missing.
+  double push_along_latest_path(size_t target_index, double limit);
 
   std::vector<Vertex> vertices_;
   std::vector<Arc> arcs_;

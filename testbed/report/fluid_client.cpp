@@ -2,105 +2,130 @@
 
 #include <algorithm>
 
-namespace rankcast::testbed {
+#include "base/geometry.hpp"
+#include "wire/data_packet.hpp"
 
-FluidClient::FluidClient(CapacityModel& capacities, size_t host_index, size_t result_index)
+namespace rankcast::testbed {
+namespace {
+
+double count_bits(uint64_t size_bytes, FluidScope scope) {
+  return scope == FluidScope::kAllPorts ? count_wire_bits(size_bytes) : 8 * static_cast<double>(size_bytes);
+}
+
+}  // namespace
+
+double count_wire_bits(uint64_t size_bytes) {
+  // A Data packet to a client has a seed and a CRC.
+  constexpr size_t kPacketBytes = kIpOverheadBytes + kDataHeaderBytes + (2 * sizeof(uint32_t)) + kSliceBytes;
+  const uint64_t slice_count = (size_bytes / kGenerationBytes * kGenerationSize * kStripeCount) +
+                               sum_counts(get_full_ranks(size_bytes % kGenerationBytes));
+  return 8 * static_cast<double>(slice_count * kPacketBytes);
+}
+
+FluidClient::FluidClient(CapacityModel& capacities, FluidScope scope, size_t host_index, size_t result_index)
     : capacities_(&capacities),
+      scope_(scope),
       host_index_(host_index),
       result_index_(result_index),
       host_(&capacities.get_scenario().hosts[host_index]),
       arrival_time_(host_->fetch.arrival_time),
-      size_bits_(
-          8 * static_cast<double>(capacities.get_scenario().objects[host_->fetch.object_index].size_bytes)),
+      size_bits_(count_bits(capacities.get_scenario().objects[host_->fetch.object_index].size_bytes, scope)),
       remaining_bits_(size_bits_) {
-  for (const size_t link_index : host_->link_indices) {
-    const std::optional<uint64_t> budget_bytes = capacities.get_scenario().links[link_index].budget_bytes;
-    budgets_bits_.push_back(budget_bytes ? 8 * static_cast<double>(*budget_bytes) : kInfinity);
-  }
-}
-
-void FluidClient::update_demand(Duration time, std::set<EgressSet>& egress_sets) {
-  if (time < max_flow_.end_time) return;
-  max_flow_ = capacities_->compute_client_flow(*host_, time);
-  demands_.assign(budgets_bits_.size(), {});
-  for (const bool is_backup : {false, true}) {
-    for (size_t index = 0; index < demands_.size(); ++index) {
-      const size_t link_index = host_->link_indices[index];
-      if (capacities_->get_scenario().links[link_index].is_backup == is_backup && budgets_bits_[index] > 0)
-        demands_[index] = compute_demand(link_index, time, egress_sets);
+  for (size_t index = 0; index < host_->link_indices.size(); ++index) {
+    if (const auto budget_bytes = capacities.get_scenario().links[host_->link_indices[index]].budget_bytes) {
+      budgets_.resize(host_->link_indices.size());
+      budgets_[index].remaining_bits = 8 * static_cast<double>(*budget_bytes);
     }
-    if (std::ranges::max(demands_, {}, &InterfaceDemand::max_rate_bps).max_rate_bps > 0) return;
   }
 }
 
-double FluidClient::sum_rates_bps(const FairRates& rates) const {
-  double rate_bps = 0;
-  for (size_t index = 0; index < demands_.size(); ++index)
-    rate_bps += rates.get_rate_bps(first_flow_index_ + index);
-  return rate_bps;
+void FluidClient::compute_demands(Duration time, std::set<EgressSet>& egress_sets) {
+  max_flow_ = capacities_->compute_client_flow(*host_, time);
+  demands_.resize(host_->link_indices.size());
+  double total_bps = 0;
+  for (const bool is_backup : {false, true}) {
+    if (total_bps > 0) break;
+    for (size_t index = 0; index < demands_.size(); ++index) {
+      const bool is_used =
+          capacities_->get_scenario().links[host_->link_indices[index]].is_backup == is_backup &&
+          (budgets_.empty() || budgets_[index].remaining_bits > 0);
+      demands_[index] = is_used ? compute_demand(index, time, egress_sets) : InterfaceDemand{index};
+      total_bps += demands_[index].max_rate_bps;
+    }
+  }
+  solo_rate_bps_ = std::min(total_bps, max_flow_.rate_bps);
+  std::ranges::stable_sort(demands_, {}, &InterfaceDemand::egress_weight);
 }
 
-Duration FluidClient::find_next_event_time(const FairRates& rates, Duration start_time,
-                                           Duration end_time) const {
+Duration FluidClient::find_next_event_time(Duration start_time, Duration end_time) const {
   start_time = std::max(start_time, arrival_time_);
   end_time = std::min(end_time, max_flow_.end_time);
   const auto limit_end_time = [&](double bits, double rate_bps) {
     if (rate_bps > 0 && bits < rate_bps * to_seconds(end_time - start_time))
       end_time = std::min(end_time, start_time + from_seconds(bits / rate_bps) + 1ns);
   };
-  limit_end_time(remaining_bits_, sum_rates_bps(rates));
-  for (size_t index = 0; index < demands_.size(); ++index)
-    limit_end_time(budgets_bits_[index], rates.get_rate_bps(first_flow_index_ + index));
+  limit_end_time(remaining_bits_, rate_bps_);
+  for (const Budget& budget : budgets_) limit_end_time(budget.remaining_bits, budget.rate_bps);
   return end_time;
 }
 
-void FluidClient::receive_bits(const FairRates& rates, Duration start_time, Duration end_time) {
+void FluidClient::receive_bits(Duration start_time, Duration end_time) {
   start_time = std::max(start_time, arrival_time_);
+  if (rate_bps_ <= 0 || end_time <= start_time) return;
   const double duration_s = to_seconds(end_time - start_time);
-  const double rate_bps = sum_rates_bps(rates);
-  if (duration_s <= 0 || rate_bps <= 0) return;
-  if (rate_bps * duration_s >= remaining_bits_)
-    fair_time_s_ = to_seconds(start_time - arrival_time_) + (remaining_bits_ / rate_bps);
-  remaining_bits_ -= rate_bps * duration_s;
-  for (size_t index = 0; index < demands_.size(); ++index) {
-    const double bits = rates.get_rate_bps(first_flow_index_ + index) * duration_s;
-    budgets_bits_[index] -= bits;
-    if (bits > 0 && budgets_bits_[index] <= 0) invalidate_demand();
+  if (rate_bps_ * duration_s >= remaining_bits_)
+    completion_time_s_ = to_seconds(start_time - arrival_time_) + (remaining_bits_ / rate_bps_);
+  remaining_bits_ -= rate_bps_ * duration_s;
+  for (Budget& budget : budgets_) {
+    budget.remaining_bits -= budget.rate_bps * duration_s;
+    if (budget.rate_bps > 0 && budget.remaining_bits <= 0) invalidate_demand();
   }
 }
 
-InterfaceDemand FluidClient::compute_demand(size_t link_index, Duration time,
-                                            std::set<EgressSet>& egress_sets) const {
+std::optional<EgressSet> FluidClient::find_egress_set(size_t link_index, Duration time) const {
   const Scenario& scenario = capacities_->get_scenario();
+  const size_t content_index = scenario.objects[host_->fetch.object_index].content_index;
+  const bool has_all_ports = scope_ == FluidScope::kAllPorts;
   bool has_router = false;
   bool has_near_router = false;
   EgressSet egress_set;
   for (const size_t index : scenario.list_interface_links(link_index)) {
-    const std::optional<size_t> egress_index = scenario.links[index].egress_link_index;
-    // The links to remote routers come last, and count only while the whole region is down.
-    if (scenario.links[index].remote_rtt && has_near_router) break;
+    const ScenarioLink& link = scenario.links[index];
+    // The links to remote routers come last.
+    if (link.remote_rtt && has_near_router && !has_all_ports) break;
     if (!capacities_->get_faults().is_link_usable(index) ||
-        capacities_->get_shared_capacity(egress_index, time).rate_bps <= 0) {
+        capacities_->get_shared_capacity(link.egress_link_index, time).rate_bps <= 0 ||
+        (has_all_ports && capacities_->compute_node_flow_bps(content_index, link.upstream_host_index) <= 0)) {
       continue;
     }
+    if (has_all_ports && !link.egress_link_index) return EgressSet{};
     has_router = true;
-    has_near_router = !scenario.links[index].remote_rtt;
-    if (egress_index) egress_set.push_back(*egress_index);
+    has_near_router = !link.remote_rtt;
+    if (link.egress_link_index) egress_set.push_back(*link.egress_link_index);
   }
-  const ScenarioLink& link = scenario.links[link_index];
-  const double access_bps = capacities_->get_access_capacity(link_index, time).rate_bps;
-  if (!has_router || access_bps <= 0 ||
-      capacities_->get_shared_capacity(link.shared_link_index, time).rate_bps <= 0)
-    return {};
-
   std::ranges::sort(egress_set);
+  return has_router ? std::optional(egress_set) : std::nullopt;
+}
+
+InterfaceDemand FluidClient::compute_demand(size_t interface_index, Duration time,
+                                            std::set<EgressSet>& egress_sets) const {
+  const Scenario& scenario = capacities_->get_scenario();
+  const size_t link_index = host_->link_indices[interface_index];
+  const ScenarioLink& link = scenario.links[link_index];
+  const std::optional<EgressSet> egress_set = find_egress_set(link_index, time);
+  const double access_bps = capacities_->get_access_capacity(link_index, time).rate_bps;
+  if (!egress_set || access_bps <= 0 ||
+      capacities_->get_shared_capacity(link.shared_link_index, time).rate_bps <= 0)
+    return {interface_index};
+
   const double shared_weight = 1 / (1 - link.parameters.downlink.loss_rate);
   const double shared_loss_rate =
       link.shared_link_index ? scenario.shared_links[*link.shared_link_index].parameters.downlink.loss_rate
                              : 0;
-  return {.max_rate_bps = access_bps,
+  return {.interface_index = interface_index,
+          .max_rate_bps = access_bps,
           .shared_link_index = link.shared_link_index,
-          .egress_set = egress_set.empty() ? nullptr : &*egress_sets.insert(egress_set).first,
+          .egress_set = egress_set->empty() ? nullptr : &*egress_sets.insert(*egress_set).first,
           .shared_weight = shared_weight,
           .egress_weight = shared_weight / (1 - shared_loss_rate)};
 }

@@ -110,6 +110,11 @@ std::string format_json_report(const Scenario& scenario, const RunRecord& record
   report["passed"] = evaluation.verdict == Verdict::kPassed;
   report["invalid_reasons"] = evaluation.invalid_reasons;
   report["fault_events"] = encode_fault_events(scenario, record);
+  if (const std::optional<CrowdTimes>& times = evaluation.crowd_times) {
+    report["limits"] = {{"ordered_mean_s", encode_number(times->ordered_mean_s)},
+                        {"pooled_fair_mean_s", encode_number(times->pooled_fair_mean_s)},
+                        {"pooled_fair_duration_s", encode_number(times->pooled_fair_duration_s)}};
+  }
   report["criteria"] = json::array();
   for (const CriterionResult& result : evaluation.criteria)
     report["criteria"].push_back(encode_criterion(scenario, result));
@@ -123,6 +128,9 @@ std::string format_json_report(const Scenario& scenario, const RunRecord& record
   for (size_t index = 0; index < record.clients.size(); ++index) {
     annotate_client(report["clients"][index], scenario, record.clients[index],
                     evaluation.ideal_fetches[index], evaluation.fair_schedule.fair_times_s[index]);
+    report["clients"][index]["pooled_fair_time_s"] =
+        encode_number(evaluation.limits.pooled_fair_times_s[index]);
+    report["clients"][index]["ordered_time_s"] = encode_number(evaluation.limits.ordered_times_s[index]);
   }
   for (size_t index = 0; index < record.nodes.size(); ++index) {
     report["nodes"][index]["name"] = scenario.get_host_name(record.nodes[index].node_index);

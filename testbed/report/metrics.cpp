@@ -11,6 +11,7 @@ namespace {
 using Samples = std::vector<double>;
 
 constexpr double kStretchAllowanceS = 0.5;
+constexpr double kMinPooledFairTimeS = 20;
 constexpr double kMinActiveAfterRestoreS = 5;
 constexpr size_t kFirstBurstWindowS = 5;
 constexpr uint64_t kMinOfferedPacketCount = 1000;
@@ -20,6 +21,8 @@ struct Fetch {
   const FetchPlan* plan = nullptr;
   const IdealFetch* ideal = nullptr;
   double fair_time_s = 0;
+  double pooled_fair_time_s = 0;
+  double ordered_time_s = 0;
   double size_bytes = 0;
   double end_s = 0;  ///< The end of the run if the fetch is unfinished.
 };
@@ -61,6 +64,7 @@ std::vector<Fetch> select_fetches(const MetricInput& input) {
     if (!is_selected(input, client.client_index)) continue;
     const FetchPlan& plan = input.scenario->hosts[client.client_index].fetch;
     fetches.push_back({&client, &plan, &input.ideal_fetches[index], input.fair_schedule->fair_times_s[index],
+                       input.limits->pooled_fair_times_s[index], input.limits->ordered_times_s[index],
                        static_cast<double>(input.scenario->objects[plan.object_index].size_bytes),
                        client.outcome == Outcome::kUnfinished ? input.record->end_s : client.end_s});
   }
@@ -175,6 +179,43 @@ Samples collect_fair_stretches(const MetricInput& input) {
   return map_samples(select_timed_fetches(input), [&](const Fetch& fetch) {
     return compute_fair_stretch(*input.scenario, *fetch.record, fetch.fair_time_s);
   });
+}
+
+Samples collect_pooled_stretches(const MetricInput& input) {
+  return map_samples(select_timed_fetches(input), [&](const Fetch& fetch) -> std::optional<double> {
+    if (fetch.pooled_fair_time_s < kMinPooledFairTimeS) return std::nullopt;
+    return compute_fair_stretch(*input.scenario, *fetch.record, fetch.pooled_fair_time_s);
+  });
+}
+
+Samples divide_crowd_times(const MetricInput& input, double CrowdTimes::* measured,
+                           double CrowdTimes::* limit) {
+  const std::optional<CrowdTimes> times = compute_crowd_times(input);
+  if (!times) return {};
+  return std::isinf(*times.*measured) ? Samples{kInfinity}
+                                      : divide_samples({*times.*measured}, *times.*limit);
+}
+
+Samples compute_ordered_mean_ratio(const MetricInput& input) {
+  return divide_crowd_times(input, &CrowdTimes::mean_s, &CrowdTimes::ordered_mean_s);
+}
+
+Samples compute_last_finish_ratio(const MetricInput& input) {
+  return divide_crowd_times(input, &CrowdTimes::duration_s, &CrowdTimes::pooled_fair_duration_s);
+}
+
+Samples compute_metered_byte_ratio(const MetricInput& input) {
+  double metered_bytes = 0;
+  double total_bytes = 0;
+  for (const Fetch& fetch : select_fetches(input)) {
+    const std::vector<size_t>& link_indices = input.scenario->hosts[fetch.record->client_index].link_indices;
+    for (size_t index = 0; index < fetch.record->interfaces.size(); ++index) {
+      const auto byte_count = static_cast<double>(fetch.record->interfaces[index].bytes_received);
+      total_bytes += byte_count;
+      if (input.scenario->links[link_indices[index]].parameters.is_metered) metered_bytes += byte_count;
+    }
+  }
+  return divide_samples({metered_bytes}, total_bytes);
 }
 
 Samples collect_error_latencies(const MetricInput& input) {
@@ -345,11 +386,15 @@ constexpr auto kMetricDefinitions = std::to_array<MetricDefinition>({
     {"completion_time_s", kPerHost, collect_completion_times},
     {"stretch", kPerHost, collect_stretches},
     {"fair_stretch", kPerHost, collect_fair_stretches},
+    {"pooled_stretch", kPerHost, collect_pooled_stretches},
+    {"ordered_mean_ratio", kTotal, compute_ordered_mean_ratio},
+    {"last_finish_ratio", kTotal, compute_last_finish_ratio},
     {"error_latency_s", kPerEvent, collect_error_latencies},
     {"recovery_time_s", kPerEvent, collect_recovery_times},
     {"receive_amplification", kPerHost, collect_receive_amplifications},
     {"send_amplification", kTotal, compute_send_amplification},
     {"remote_byte_ratio", kTotal, compute_remote_byte_ratio},
+    {"metered_byte_ratio", kTotal, compute_metered_byte_ratio},
     {"uplink_ratio", kPerHost, collect_uplink_ratios},
     {"uplink_burst_ratio", kPerEvent, compute_uplink_burst_ratio},
     {"non_innovative_ratio", kPerHost, collect_non_innovative_ratios},
@@ -369,6 +414,30 @@ constexpr auto kMetricDefinitions = std::to_array<MetricDefinition>({
 }  // namespace
 
 std::span<const MetricDefinition> get_metric_definitions() { return kMetricDefinitions; }
+
+std::optional<CrowdTimes> compute_crowd_times(const MetricInput& input) {
+  std::vector<Fetch> fetches = select_timed_fetches(input);
+  // A partial cache can complete a fetch that the limits cannot. Its infinite limit would hide all others.
+  std::erase_if(fetches, [](const Fetch& fetch) {
+    return fetch.record->outcome == Outcome::kSuccess &&
+           std::isinf(fetch.pooled_fair_time_s + fetch.ordered_time_s);
+  });
+  if (fetches.empty()) return std::nullopt;
+  const auto get_arrival_s = [](const Fetch& fetch) { return to_seconds(fetch.plan->arrival_time); };
+  const double first_arrival_s = std::ranges::min(map_samples(fetches, get_arrival_s));
+  const auto count = static_cast<double>(fetches.size());
+  CrowdTimes times;
+  for (const Fetch& fetch : fetches) {
+    const double time_s = get_completion_time_s(*input.scenario, *fetch.record);
+    const double start_s = get_arrival_s(fetch) - first_arrival_s;
+    times.mean_s += time_s / count;
+    times.pooled_fair_mean_s += fetch.pooled_fair_time_s / count;
+    times.ordered_mean_s += fetch.ordered_time_s / count;
+    times.duration_s = std::max(times.duration_s, start_s + time_s);
+    times.pooled_fair_duration_s = std::max(times.pooled_fair_duration_s, start_s + fetch.pooled_fair_time_s);
+  }
+  return times;
+}
 
 double get_percentile(std::span<const double> sorted_samples, size_t per_mille) {
   const size_t rank = ((sorted_samples.size() * per_mille) + 999) / 1000;

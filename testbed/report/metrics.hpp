@@ -5,6 +5,7 @@
 
 #include "testbed/report/fair_time.hpp"
 #include "testbed/report/ideal_time.hpp"
+#include "testbed/report/schedule_limits.hpp"
 
 namespace rankcast::testbed {
 
@@ -13,6 +14,7 @@ struct MetricInput {
   const RunRecord* record = nullptr;
   std::span<const IdealFetch> ideal_fetches;  ///< One per element of RunRecord::clients.
   const FairSchedule* fair_schedule = nullptr;
+  const ScheduleLimits* limits = nullptr;
   std::span<const size_t> group_indices;  ///< Empty: all applicable groups.
 };
 
@@ -30,6 +32,20 @@ struct MetricDefinition {
 };
 
 std::span<const MetricDefinition> get_metric_definitions();
+
+/// The times of the selected fetches in the run and in both limits. A failed fetch counts as infinite.
+struct CrowdTimes {
+  double mean_s = 0;
+  double pooled_fair_mean_s = 0;
+  double ordered_mean_s = 0;
+
+  // From the first arrival to the last completion.
+  double duration_s = 0;
+  double pooled_fair_duration_s = 0;
+};
+
+/// Returns nullopt if no fetch is selected.
+std::optional<CrowdTimes> compute_crowd_times(const MetricInput& input);
 
 /// `sorted_samples` must not be empty.
 double compute_statistic(std::span<const double> sorted_samples, Statistic statistic);

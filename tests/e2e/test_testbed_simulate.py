@@ -40,3 +40,12 @@ def test_check_runs_a_seed_range():
     result = run_testbed("check", "--first-seed", "3", "--seeds", "2", "--threads", "2")
     assert result.returncode == 0, result.stdout
     assert result.stdout.endswith("2 of 2 seeds passed\n")
+
+
+def test_limits_prints_the_times_that_a_report_has(scenario_text, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(scenario_text)
+    run_testbed("simulate", path, "--report", tmp_path / "report.json")
+    expected_s = json.loads((tmp_path / "report.json").read_text())["limits"]["ordered_mean_s"]
+    means = dict(line.split()[:2] for line in run_testbed("limits", path).stdout.splitlines())
+    assert float(means["ordered_time_s"]) == pytest.approx(expected_s, rel=1e-3)

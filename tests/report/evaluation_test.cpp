@@ -48,6 +48,32 @@ TEST_F(EvaluationTest, ExpectedFailureCountsForStretchOnlyInAnExplicitGroup) {
   EXPECT_EQ(evaluate_criterion({.metric = "stretch", .max = 2, .group_indices = {3}}).value, kInfinity);
 }
 
+TEST_F(EvaluationTest, ComparesTheCrowdWithItsLimits) {
+  // Each client needs 5.2 s for the 104 Mbit of IP packets, which is too short for pooled_stretch.
+  const double limit_s = count_wire_bits(12'500'000) / 20e6;
+  record.clients[0].end_s = 1 + limit_s;
+  record.clients[1].end_s = 1 + limit_s;
+  record.clients[2].end_s = 1 + (4 * limit_s);
+  EXPECT_THAT(get_samples("ordered_mean_ratio"), ElementsAre(DoubleNear(2, 1e-6)));
+  EXPECT_THAT(get_samples("last_finish_ratio"), ElementsAre(DoubleNear(4, 1e-6)));
+  EXPECT_THAT(get_samples("pooled_stretch"), ElementsAre());
+
+  for (const size_t link_index : scenario.hosts.back().link_indices)
+    scenario.links[link_index].parameters.downlink.loss_rate = 0.9;
+  EXPECT_THAT(get_samples("pooled_stretch"), ElementsAre(DoubleNear(0.8, 1e-6)));
+
+  record.clients[2].outcome = Outcome::kUnfinished;
+  for (const char* metric : {"ordered_mean_ratio", "last_finish_ratio", "pooled_stretch"})
+    EXPECT_THAT(get_samples(metric), ElementsAre(kInfinity)) << metric;
+}
+
+TEST_F(EvaluationTest, DividesMeteredBytesByAllBytes) {
+  scenario.links.back().parameters.is_metered = true;
+  record.clients[0].interfaces = {{500}, {200}};
+  record.clients[2].interfaces = {{200}, {100}};
+  EXPECT_THAT(get_samples("metered_byte_ratio"), ElementsAre(0.1));
+}
+
 TEST_F(EvaluationTest, CountsWrongOutputsAndUnfinishedOperations) {
   record.clients[0].has_corrupt_output = true;
   record.clients[1].has_partial_output = true;
