@@ -39,17 +39,22 @@ class Content:
         if marker_path.exists():
             return
         directory.mkdir()
-        write_random_file(self.path, size_bytes)
         subprocess.run([binary_path, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
         with contextlib.ExitStack() as cleanup:
             namespace = Namespace(cleanup, log_path)
             for index, address in enumerate(ORIGIN_ADDRESSES):
                 self.start_origin(namespace, address, directory / f"store{index}")
-            read_line(namespace.start_process(
-                [binary_path, "publish", self.path, CONTENT_NAME, f"--key={directory}/publisher.key",
-                 "--json", self.network_key_option,
-                 *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
+            self.publish_files(namespace, size_bytes)
         marker_path.touch()
+
+    def publish_files(self, namespace: Namespace, size_bytes: int) -> None:
+        write_random_file(self.path, size_bytes)
+        self.publish_file(namespace, self.path, CONTENT_NAME)
+
+    def publish_file(self, namespace: Namespace, path: Path, name: str) -> None:
+        read_line(namespace.start_process(
+            [self.binary_path, "publish", path, name, f"--key={self.directory}/publisher.key", "--json",
+             self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
         read_line(namespace.start_process(

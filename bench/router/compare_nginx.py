@@ -6,16 +6,17 @@ time for which that CPU is not idle. The machine must be otherwise idle.
 
 import argparse
 import contextlib
-import json
 import os
 import re
 import tempfile
 import time
 from pathlib import Path
 
-from measure_router import Figures, find_number, format_cell, run_command
-from peers import CONTENT_NAME, ORIGIN_ADDRESSES, ROUTER_ADDRESS, URL, Content, Curl
-from topology import BUILD_DIRECTORY, SERVER_ADDRESS, Process, Topology, read_line
+from measure_router import (Figures, find_number, format_cell, pin_process, read_load_figures, run_command,
+                            start_router)
+from pattern_content import PatternContent
+from peers import ORIGIN_ADDRESSES, ROUTER_ADDRESS, URL, Curl
+from topology import BUILD_DIRECTORY, SERVER_ADDRESS, Topology, read_line
 
 SERVER_CPU = 1
 THREAD_COUNT = 10
@@ -32,11 +33,6 @@ def measure_cpu_load() -> float:
     start_time, initial_idle_s = time.monotonic(), read_idle_seconds()
     time.sleep(DURATION_S)
     return 1 - (read_idle_seconds() - initial_idle_s) / (time.monotonic() - start_time)
-
-
-def pin_server(server: Process) -> None:
-    for task in Path(f"/proc/{server.pid}/task").iterdir():
-        os.sched_setaffinity(int(task.name), {SERVER_CPU})
 
 
 def start_links(topology: Topology, client_count: int) -> None:
@@ -58,31 +54,23 @@ def start_links(topology: Topology, client_count: int) -> None:
     client.run_ip_commands("route add default dev access1 src 10.1.0.1")
 
 
-def measure_router(topology: Topology, content: Content, client_count: int) -> Figures:
+def measure_router(topology: Topology, content: PatternContent, client_count: int) -> Figures:
     for index, address in enumerate(ORIGIN_ADDRESSES):
         content.start_origin(topology.server, address, content.directory / f"store{index}")
-    router = topology.server.start_process(
-        [content.binary_path, "router", "--listen", ROUTER_ADDRESS, "--threads=1", "--cache-size=8GiB",
-         content.trust_option, content.network_key_option,
-         *(f"--peer={address}" for address in ORIGIN_ADDRESSES)])
-    read_line(router)
-    run_command(topology.server, [content.binary_path, "prefetch", CONTENT_NAME, "--router", ROUTER_ADDRESS,
-                                  content.network_key_option])
-    pin_server(router)
+    router = start_router(topology.server, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, ["--threads=1"])
+    content.prefetch_contents(topology.server, ROUTER_ADDRESS)
+    pin_process(router, [SERVER_CPU])
     load = topology.client.start_process(
-        [BUILD_DIRECTORY / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
+        [BUILD_DIRECTORY / "bench/bin/router_load_benchmark", *content.list_load_arguments(),
          f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", f"--clients={client_count}",
          f"--threads={THREAD_COUNT}", "--external-links", f"--warmup={WARMUP_S}", f"--duration={DURATION_S}"])
     time.sleep(WARMUP_S)
     cpu_load = measure_cpu_load()
-    figures = json.loads(read_line(load))
-    if figures["verification_failures"] or figures["unserved_clients"]:
-        raise RuntimeError(f"a client has received wrong data or none: {figures}")
-    return {"gbps": figures["gbps"], "cpu_load": cpu_load}
+    return {"gbps": read_load_figures(load)["gbps"], "cpu_load": cpu_load}
 
 
-def measure_nginx(topology: Topology, content: Content, client_count: int) -> Figures:
-    pin_server(Curl(topology, content, content.directory, "bbr").start_nginx())
+def measure_nginx(topology: Topology, content: PatternContent, client_count: int) -> Figures:
+    pin_process(Curl(topology, content, content.directory, "bbr").start_nginx(), [SERVER_CPU])
     # The clients read at scattered positions, as the router's do.
     part_bytes = content.path.stat().st_size // client_count // 2
     clients = [topology.client.start_process(
@@ -114,7 +102,7 @@ def main() -> None:
     servers = {"rankcast": measure_router, "nginx": measure_nginx}
     results: dict[str, list[Figures]] = {name: [] for name in servers}
     with tempfile.TemporaryDirectory(prefix="rankcast-bench-") as directory:
-        content = Content(Path(directory) / "content", arguments.size_bytes, arguments.log)
+        content = PatternContent(Path(directory) / "content", arguments.size_bytes, arguments.log)
         for name in list(servers) * arguments.repeats:
             with contextlib.ExitStack() as cleanup:
                 topology = Topology(cleanup, arguments.log)

@@ -1,36 +1,48 @@
-// What the load generator's clients request, and over which links.
+// What the load generator's consoles request, and over which links.
 #pragma once
 
 #include "base/address.hpp"
 #include "base/time.hpp"
 #include "bench/router/access_link.hpp"
-#include "content/manifest.hpp"
 
 namespace rankcast {
 
 enum class RequestPattern : uint8_t {
-  kScattered,       ///< Each client reads cyclically from its own position.
-  kPartitioned,     ///< Each client reads its own part once, so every request misses a cold cache.
-  kSameGeneration,  ///< Each client requests generation 0 repeatedly.
-  kSingleRequest,   ///< Each client requests generation 0 once.
+  kScattered,       ///< Each console reads cyclically from its own position.
+  kPartitioned,     ///< Each console reads its own part once, so every request misses a cold cache.
+  kSameGeneration,  ///< Each console requests the first generation repeatedly.
+  kSingleRequest,   ///< Each console requests the first generation once.
+  kIdle,            ///< Each console only connects, and resolves a name if `resolves_names` is set.
 };
 
 struct LoadOptions {
   SocketAddress router_address;
-  std::shared_ptr<const Manifest> manifest;
   RequestPattern pattern = RequestPattern::kScattered;
   size_t client_count = 16;
-  size_t thread_count = 8;
+  double tcp_fraction = 0;  ///< The last consoles use TCP.
+  size_t thread_count = 8;  ///< For UDP consoles.
+  size_t first_subnet = 1;  ///< Console C of thread T has the address 127.(first_subnet + T).0.0 + C + 1.
   AccessLinkClass access_links;
-  double shared_rate_mbps = 0;  ///< If positive, the clients of each thread also share a link of this rate.
-  bool has_external_links = false;  ///< The clients have the addresses of access_links_benchmark.
+  double shared_rate_mbps = 0;  ///< If positive, each `group_size` UDP consoles share a link of this rate.
+  size_t group_size = 100;
+  double port_rate_mbps = 0;  ///< If positive, the rate of the router's port. Each thread has an equal part.
+  bool has_external_links = false;  ///< The consoles have the addresses of access_links_benchmark.
   bool requests_source_segments = true;
-
-  /// If false, clients only check each packet's checksum, so that fewer cores can saturate a large router.
-  bool verifies_generations = true;
-  TimePoint connect_time;  ///< The handshakes are spread from here to `request_time`.
-  TimePoint request_time;
+  bool resolves_names = false;  ///< A console resolves each name before its first Interest.
+  size_t max_request_count = 128;
+  Duration connect_duration{};  ///< The handshakes are spread over this time from `start_time`.
+  TimePoint start_time;
   TimePoint measurement_time;  ///< The end of the warm-up.
+
+  [[nodiscard]] size_t get_udp_client_count() const {
+    return client_count - std::llround(tcp_fraction * static_cast<double>(client_count));
+  }
+
+  [[nodiscard]] IpAddress get_client_address(size_t thread_index, size_t index_in_thread) const {
+    const size_t network = has_external_links ? 10 : 127;
+    return IpAddress::from_ipv4(static_cast<uint32_t>(
+        (network << 24) | ((first_subnet + thread_index) << 16) | (index_in_thread + 1)));
+  }
 };
 
 }  // namespace rankcast

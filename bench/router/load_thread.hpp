@@ -1,90 +1,69 @@
-// One thread of the load generator. Its clients share a socket, each with its own loopback address.
-// The thread polls the socket, so the router never pays for waking it, as it would not for a remote console.
+// One thread of the load generator, and what it measures. Others read the results only after it has stopped.
 #pragma once
 
-#include <deque>
-#include <thread>
+#include <atomic>
+#include <stop_token>
 
-#include "bench/router/load_client.hpp"
-#include "io/receive_batch.hpp"
-#include "io/send_batch.hpp"
-#include "io/udp_socket.hpp"
-#include "testbed/link/link.hpp"
+#include "bench/router/load_options.hpp"
+#include "bench/router/pattern_catalog.hpp"
+#include "testbed/link/delay_histogram.hpp"
 
 namespace rankcast {
 
-/// A client and its access link. As a sink, it is the start of the uplink.
-class LinkedClient final : private DatagramSink {
- public:
-  LinkedClient(const LoadOptions& options, size_t client_index, const NetworkPath& path);
+class ContentReader;
 
-  /// Returns the queueing delay if an emulated link delivers the datagram.
-  std::optional<Duration> receive_datagram(TimePoint now, ByteSpan datagram);
-
-  /// Delivers the datagrams that have crossed the link, and polls the client if it has work.
-  void advance_time(TimePoint now, DatagramSink& socket_sink);
-
-  [[nodiscard]] const LoadClient& get_client() const { return client_; }
-
-  /// Returns rate x (1 - loss), which is infinite without an emulated link.
-  [[nodiscard]] double get_capacity_bps() const { return downlink_.get_parameters().get_capacity_bps({}); }
-
- private:
-  struct DelayedDatagram {
-    DelayedDatagram(TimePoint time, ByteSpan datagram) : arrival_time(time), size_bytes(datagram.size()) {
-      std::ranges::copy(datagram, bytes.begin());
-    }
-
-    TimePoint arrival_time;
-    size_t size_bytes;
-    std::array<uint8_t, kMaxDatagramBytes> bytes;
-  };
-
-  MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
-
-  NetworkPath path_;
-  LoadClient client_;
-  bool is_emulated_;
-  testbed::LinkModel downlink_;
-  testbed::LinkModel uplink_;
-  std::deque<DelayedDatagram> downlink_queue_;
-  std::deque<DelayedDatagram> uplink_queue_;
-  std::vector<Bytes> sent_datagrams_;
-  TimePoint deadline_;
-  TimePoint client_time_;  // The latest time that the client has seen.
+enum class LoadCounter : uint8_t {
+  kContentBytes,
+  kUdpContentBytes,
+  kUnits,
+  kWrongSlices,
+  kNacks,
+  kSilences,  ///< A face was declared silent or has lost its session.
+  kFailedResolutions,
+  kDownlinkIpBytes,   ///< Of UDP consoles, dropped packets included.
+  kDownlinkMessages,  ///< A message is one segmentation-offload send.
+  kUplinkPackets,
+  kLateUplinkPackets,  ///< The thread was too busy to send them on time, which makes the run invalid.
+  kCount,
 };
 
-struct TrafficCounters {
-  std::atomic<uint64_t> downlink_ip_bytes = 0;       ///< Dropped packets included.
-  std::atomic<uint64_t> downlink_message_count = 0;  ///< A message is one segmentation-offload send.
-  std::atomic<uint64_t> uplink_packet_count = 0;
+struct LoadCounters {
+  uint64_t& operator[](LoadCounter counter) { return values[static_cast<size_t>(counter)]; }
+  [[nodiscard]] double get_value(LoadCounter counter) const {
+    return static_cast<double>(values[static_cast<size_t>(counter)]);
+  }
+  void add_counters(const LoadCounters& other) {
+    std::ranges::transform(values, other.values, values.begin(), std::plus{});
+  }
+
+  std::array<uint64_t, static_cast<size_t>(LoadCounter::kCount)> values{};
 };
 
 class LoadThread {
  public:
-  /// Creates every `options.thread_count`-th client and starts the thread.
-  LoadThread(const LoadOptions& options, size_t thread_index);
+  /// Both arguments outlive the thread.
+  LoadThread(const LoadOptions& load_options, const PatternCatalog& pattern_catalog)
+      : options(&load_options), catalog(&pattern_catalog) {}
+  virtual ~LoadThread() = default;
 
-  void stop_thread() { thread_ = {}; }
-  [[nodiscard]] const std::deque<LinkedClient>& get_clients() const { return clients_; }
-  [[nodiscard]] const TrafficCounters& get_counters() const { return counters_; }
+  virtual void run_loop(const std::stop_token& stop_token) = 0;
 
-  /// Covers both links of each downlink packet since the warm-up. Requires stop_thread().
-  [[nodiscard]] const testbed::DelayHistogram& get_queue_delays() const { return queue_delays_; }
+  /// Returns the counters of the current second.
+  LoadCounters& get_counters() { return timeline.back(); }
 
- private:
-  void run_loop(const std::stop_token& stop_token);
-  void deliver_message(TimePoint send_time, const ReceivedMessage& message);
+  /// `now` must not decrease.
+  void advance_timeline(TimePoint now) {
+    while (now >= options->start_time + (timeline.size() * 1s)) timeline.emplace_back();
+    is_measuring = now >= options->measurement_time;
+  }
 
-  const LoadOptions* options_;
-  UdpSocket socket_;
-  SendBatch send_batch_;
-  ReceiveBatch receive_batch_;
-  std::optional<testbed::LinkModel> shared_link_;
-  std::deque<LinkedClient> clients_;
-  TrafficCounters counters_;
-  testbed::DelayHistogram queue_delays_;
-  std::jthread thread_;
+  const LoadOptions* options;
+  const PatternCatalog* catalog;
+  std::vector<const ContentReader*> readers;
+  std::vector<LoadCounters> timeline{1};  ///< One element per second from `options->start_time`.
+  bool is_measuring = false;
+  testbed::DelayHistogram queue_delays;  ///< Of each downlink packet, over all its links.
+  std::atomic<size_t> finished_count = 0;
 };
 
 }  // namespace rankcast

@@ -1,8 +1,11 @@
-"""Measures Gbit of content per CPU second of a router, of nginx and of the roofline program on loopback."""
+"""Measures Gbit of content per CPU second of a router, of nginx and of the roofline program on loopback.
+
+The router gets the first CPUs of this process's affinity, and the load generator and the origins the others.
+"""
 
 import argparse
 import contextlib
-import dataclasses
+import itertools
 import json
 import os
 import re
@@ -10,13 +13,13 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
-from peers import CONTENT_NAME, ORIGIN_ADDRESSES, Content
-from topology import BUILD_DIRECTORY, Command, Namespace, read_line
+from pattern_content import PatternContent
+from peers import ORIGIN_ADDRESSES, Content
+from router_cases import ROUTER_CASES, RouterCase
+from topology import BUILD_DIRECTORY, Command, Namespace, Process, read_line
 
 ROUTER_ADDRESS = "127.0.0.1:6363"
 NGINX_URLS = {"nginx-https": "https://127.0.0.1:8443", "nginx-http": "http://127.0.0.1:8080"}
@@ -24,53 +27,11 @@ NGINX_CLIENT_COUNT = 10
 
 Figures = dict[str, float]
 
-
-@dataclasses.dataclass(frozen=True)
-class RouterCase:
-    load_options: str = ""
-    worker_count: int = 1
-    cache_size: str = "8GiB"
-    is_warm: bool = True
-    has_disk_cache: bool = False
-    has_segmentation_offload: bool = True
-
-
-PACED_OPTIONS = "--clients 2000 --threads 20 --warmup 4"
-PACED_250_OPTIONS = "--clients 250 --threads 3 --warmup 4 --min-mbps 5 --max-mbps 50"
-COLD_OPTIONS = "--pattern partitioned --clients 8 --warmup 0 --duration 60"
-ROUTER_CASES = {
-    "warm": RouterCase(),
-    "warm-dense": RouterCase("--dense"),
-    "paced": RouterCase(f"{PACED_OPTIONS} --min-mbps 5 --max-mbps 50", worker_count=8),
-    "paced-250": RouterCase(PACED_250_OPTIONS),
-    "paced-250-no-offload": RouterCase(PACED_250_OPTIONS, worker_count=2, has_segmentation_offload=False),
-    "paced-slow": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13", worker_count=4),
-    "shared-700": RouterCase("--clients 700 --threads 7 --warmup 8 --min-mbps 5 --max-mbps 50 "
-                             "--shared-mbps 120"),
-    "slow-2000": RouterCase("--clients 2000 --threads 8 --warmup 8 --min-mbps 1 --max-mbps 1 --buffer-ms 200",
-                            worker_count=2),
-    "paced-dense": RouterCase(f"{PACED_OPTIONS} --min-mbps 3 --max-mbps 13 --dense", worker_count=8),
-    "workers-1": RouterCase("--no-verify"),
-    "workers-4": RouterCase("--no-verify --clients 60 --threads 10", worker_count=4),
-    "workers-8": RouterCase("--no-verify --clients 110 --threads 22", worker_count=8),
-    "workers-8-verified": RouterCase("--clients 110 --threads 22", worker_count=8),
-    "same-1": RouterCase("--no-verify --pattern same"),
-    "same-8": RouterCase("--no-verify --pattern same --clients 110 --threads 22", worker_count=8),
-    "cold": RouterCase(COLD_OPTIONS, is_warm=False),
-    "cold-8": RouterCase(COLD_OPTIONS, worker_count=8, is_warm=False),
-    "cold-evicting": RouterCase(COLD_OPTIONS, cache_size="512MiB", is_warm=False),
-    "disk": RouterCase(COLD_OPTIONS, cache_size="512MiB", has_disk_cache=True),
-    "disk-paced": RouterCase(PACED_250_OPTIONS, cache_size="1GiB", has_disk_cache=True),
-    "merge": RouterCase("--pattern single --clients 10000 --threads 16 --warmup 0 --duration 60",
-                        worker_count=4, is_warm=False),
-    "load-300": RouterCase("--clients 300 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
-    "load-1000": RouterCase("--clients 1000 --threads 12 --warmup 4 --min-mbps 50 --max-mbps 50"),
-}
 ROOFLINE_SENDER_COUNTS = {"roofline-1": 1, "roofline-8": 8}
 CASE_NAMES = ["roofline", *ROOFLINE_SENDER_COUNTS, *NGINX_URLS, *ROUTER_CASES]
-COLUMNS = ["gbps", "gbps_per_core", "gbps_per_client_core", "link_utilization", "jain_fairness", "rank_waste",
-           "wire_bytes_per_byte", "p95_queue_ms", "slices_per_message", "slices_per_uplink_packet",
-           "peak_rss_mib", "upstream_generations", "disk_read_gb"]
+COLUMNS = ["offered_gbps", "gbps", "gbps_per_core", "router_cores", "wire_bytes_per_byte", "p1_fair_share",
+           "p95_queue_ms", "slices_per_message", "p99_connect_s", "storm_p99_connect_s", "units_per_cpu_s",
+           "late_uplink_fraction", "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
 
 def find_number(pattern: str, text: str) -> float:
@@ -90,59 +51,62 @@ def run_command(namespace: Namespace, command: Command) -> str:
     return output
 
 
-@contextlib.contextmanager
-def evict_from_page_cache(path: Path) -> Iterator[None]:
-    """Evicts the file's pages every 100 ms, as on a host whose memory is much smaller than the file."""
-    stop_event = threading.Event()
-
-    def evict_pages() -> None:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-    def evict_until_stopped() -> None:
-        while not stop_event.wait(0.1):
-            evict_pages()
-
-    with path.open("rb") as file:
-        os.fdatasync(file)
-        evict_pages()
-        thread = threading.Thread(target=evict_until_stopped)
-        thread.start()
-        try:
-            yield
-        finally:
-            stop_event.set()
-            thread.join()
+def pin_process(process: Process, cpus: list[int]) -> None:
+    for task in Path(f"/proc/{process.pid}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(task.name), cpus)
 
 
-def measure_router(namespace: Namespace, content: Content, build_directory: Path, case: RouterCase,
-                   cache_directory: Path) -> Figures:
-    program = content.binary_path
+def start_router(namespace: Namespace, content: Content, address: str, peer_addresses: list[str],
+                 options: list[str]) -> Process:
+    router = namespace.start_process(
+        [content.binary_path, "router", "--listen", address, "--admin", address, content.trust_option,
+         content.network_key_option, *(f"--peer={peer}" for peer in peer_addresses), *options])
+    read_line(router)
+    return router
+
+
+def read_load_figures(load: Process, expects_data: bool = True) -> Figures:
+    line = read_line(load)
+    print(line, end="", file=sys.stderr)
+    figures = {key: value for key, value in json.loads(line).items() if isinstance(value, int | float)}
+    if figures["wrong_slices"] or (expects_data and figures["gbps"] == 0):
+        raise RuntimeError(f"the consoles have received wrong data or none: {figures}")
+    return figures
+
+
+def measure_router(namespace: Namespace, content: PatternContent, case: RouterCase, cache_directory: str,
+                   arguments: argparse.Namespace) -> Figures:
+    cpus = sorted(os.sched_getaffinity(0))
+    router_cpus, other_cpus = cpus[:arguments.workers], cpus[arguments.workers:]
     for index, address in enumerate(ORIGIN_ADDRESSES):
         content.start_origin(namespace, address, content.directory / f"store{index}")
-    disk_options = [f"--disk-cache={cache_directory}", "--disk-cache-size=64GiB"]
-    router = namespace.start_process(
-        [program, "router", "--listen", ROUTER_ADDRESS, "--admin", ROUTER_ADDRESS, content.trust_option,
-         content.network_key_option, f"--threads={case.worker_count}", f"--cache-size={case.cache_size}",
-         *(f"--peer={address}" for address in ORIGIN_ADDRESSES),
-         *(disk_options if case.has_disk_cache else [])])
-    read_line(router)
+    cache_bytes = int(case.cache_ratio * content.size_bytes)
+    disk_options = [f"--disk-cache={cache_directory}", f"--disk-cache-size={2 * content.size_bytes}"]
+    router = start_router(namespace, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, [
+        f"--threads={arguments.workers}", f"--cache-size={cache_bytes}",
+        *(disk_options if case.has_disk_cache else []), *arguments.router_options.split()])
     if case.is_warm:
-        run_command(namespace, [program, "prefetch", CONTENT_NAME, "--router", ROUTER_ADDRESS,
-                                content.network_key_option])
-    with contextlib.ExitStack() as cleanup:
-        if case.has_disk_cache:
-            cleanup.enter_context(evict_from_page_cache(cache_directory / "rankcast-cache.data"))
-        figures: Figures = json.loads(run_command(namespace, [
-            build_directory / "bench/bin/router_load_benchmark", CONTENT_NAME, content.trust_option,
-            f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", *case.load_options.split()]))
-    if case.has_disk_cache:
-        io_counters = Path(f"/proc/{router.pid}/io").read_text()
-        figures["disk_read_gb"] = find_number(r"read_bytes: (\d+)", io_counters) / 1e9
-    if figures["verification_failures"] or figures["unserved_clients"]:
-        raise RuntimeError(f"a client has received wrong data or none: {figures}")
-    status = json.loads(run_command(namespace, [program, "status", ROUTER_ADDRESS, "--json"]))
-    peak_rss_kib = find_number(r"VmHWM:\s*(\d+)", Path(f"/proc/{router.pid}/status").read_text())
-    return figures | {"peak_rss_mib": peak_rss_kib / 1024,
+        content.prefetch_contents(namespace, ROUTER_ADDRESS)
+    pin_process(router, router_cpus)
+
+    def start_load(options: str) -> Process:
+        return namespace.start_process(
+            ["taskset", "--cpu-list", ",".join(map(str, other_cpus)), arguments.load_generator,
+             *content.list_load_arguments(), f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}",
+             f"--threads={len(other_cpus)}", *options.split()])
+
+    load = start_load(f"{case.get_load_options(arguments.workers)} {arguments.load_options}")
+    figures: Figures = {}
+    if case.storm_options:
+        time.sleep(case.warmup_s)
+        storm = read_load_figures(start_load(case.storm_options), expects_data=False)
+        figures["storm_p99_connect_s"] = storm.get("p99_connect_s", float("inf"))
+    figures |= read_load_figures(load, expects_data="--pattern idle" not in case.load_options)
+    status = json.loads(run_command(namespace, [content.binary_path, "status", ROUTER_ADDRESS, "--json"]))
+    process_text = "".join(Path(f"/proc/{router.pid}/{name}").read_text() for name in ("status", "io"))
+    return figures | {"peak_rss_mib": find_number(r"VmHWM:\s*(\d+)", process_text) / 1024,
+                      "disk_read_gb": find_number(r"read_bytes: (\d+)", process_text) / 1e9,
                       "upstream_generations": status["upstream"]["generations_verified"]}
 
 
@@ -178,14 +142,14 @@ def measure_nginx(namespace: Namespace, content: Content, url: str) -> Figures:
             "gbps_per_core": total_gbit / read_cpu_seconds(server.pid)}
 
 
-def measure_case(namespace: Namespace, content: Content, build_directory: Path, name: str) -> Figures:
+def measure_case(namespace: Namespace, content: PatternContent, name: str,
+                 arguments: argparse.Namespace) -> Figures:
     namespace.run_ip_commands("link set lo mtu 1500")
     if name in ROUTER_CASES:
         if not ROUTER_CASES[name].has_segmentation_offload:
             namespace.run_ip_commands("link set lo gso_max_segs 1")
         with tempfile.TemporaryDirectory(prefix="rankcast-cache-") as cache_directory:
-            return measure_router(namespace, content, build_directory, ROUTER_CASES[name],
-                                  Path(cache_directory))
+            return measure_router(namespace, content, ROUTER_CASES[name], cache_directory, arguments)
     if name in NGINX_URLS:
         return measure_nginx(namespace, content, NGINX_URLS[name])
     roofline_program = BUILD_DIRECTORY / "bench/bin/roofline_benchmark"
@@ -207,34 +171,45 @@ def format_cell(runs: list[Figures], column: str) -> str:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASE_NAMES, default=CASE_NAMES)
-    parser.add_argument("--builds", nargs="+", type=Path, default=[BUILD_DIRECTORY], metavar="DIRECTORY",
-                        help="build directories whose routers and load generators are measured alternately")
+    parser.add_argument("--workers", type=int, default=1,
+                        help="the router's threads and CPUs. The load grows with it, and needs twice as many")
+    parser.add_argument("--routers", nargs="+", type=Path, default=[BUILD_DIRECTORY / "bin/rankcast"],
+                        metavar="PROGRAM", help="rankcast programs that are measured alternately")
+    parser.add_argument("--load-generator", type=Path, metavar="PROGRAM",
+                        default=BUILD_DIRECTORY / "bench/bin/router_load_benchmark")
+    parser.add_argument("--router-options", default="", help="further options of the router")
+    parser.add_argument("--load-options", default="", help="override those of the case")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--size-bytes", type=int, default=6_000_000_000)
     parser.add_argument("--content-directory", type=Path, help="keeps the published content for later runs")
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="receives every process's stderr")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if not 0 < arguments.workers < len(os.sched_getaffinity(0)):
+        parser.error(f"--workers is {arguments.workers}, but must be positive and leave a CPU for the load")
+    return arguments
 
 
 def main() -> None:
     arguments = parse_arguments()
     rows = [(name, index) for name in arguments.cases
-            for index in range(len(arguments.builds) if name in ROUTER_CASES else 1)]
+            for index in range(len(arguments.routers) if name in ROUTER_CASES else 1)]
     results: dict[tuple[str, int], list[Figures]] = {row: [] for row in rows}
     with tempfile.TemporaryDirectory(prefix="rankcast-bench-") as directory:
         content_directory = (arguments.content_directory or Path(directory)).resolve()
         content_directory.mkdir(exist_ok=True)
-        contents = [Content(content_directory / str(index), arguments.size_bytes, arguments.log,
-                            build / "bin/rankcast") for index, build in enumerate(arguments.builds)]
         for name, index in rows * arguments.repeats:
+            case = ROUTER_CASES.get(name, RouterCase())
+            size_bytes = case.size_bytes or arguments.size_bytes
+            content = PatternContent(content_directory / f"{case.content_count}x{size_bytes}", size_bytes,
+                                     arguments.log, arguments.routers[index], case.content_count)
+            print(name, index, end=" ", file=sys.stderr)
             with contextlib.ExitStack() as cleanup:
-                namespace = Namespace(cleanup, arguments.log)
                 results[name, index].append(
-                    measure_case(namespace, contents[index], arguments.builds[index], name))
-            print(name, index, json.dumps(results[name, index][-1]), file=sys.stderr)
-    print("|case|build|" + "|".join(COLUMNS) + "|\n" + "|-" * (len(COLUMNS) + 2) + "|")
+                    measure_case(Namespace(cleanup, arguments.log), content, name, arguments))
+    columns = [column for column in COLUMNS if any(run.get(column) for run in itertools.chain(*results.values()))]
+    print("|case|router|" + "|".join(columns) + "|\n" + "|-" * (len(columns) + 2) + "|")
     for (name, index), runs in results.items():
-        print(f"|{name}|{index}|" + "|".join(format_cell(runs, column) for column in COLUMNS) + "|")
+        print(f"|{name}|{index}|" + "|".join(format_cell(runs, column) for column in columns) + "|")
 
 
 if __name__ == "__main__":

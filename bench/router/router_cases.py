@@ -1,0 +1,63 @@
+"""The loads of measure_router.py. Each grows with the router's workers."""
+
+import dataclasses
+
+
+@dataclasses.dataclass(frozen=True)
+class RouterCase:
+    load_options: str = ""
+    clients_per_worker: float = 16
+    port_mbps_per_worker: float = 0
+    warmup_s: int = 4
+    cache_ratio: float = 1.5  # The memory cache over all contents.
+    content_count: int = 1
+    size_bytes: int = 0  # Of all contents. 0 is --size-bytes.
+    is_warm: bool = True
+    has_disk_cache: bool = False
+    has_segmentation_offload: bool = True
+    storm_options: str = ""  # A second load, which starts after the warm-up.
+
+    def get_load_options(self, worker_count: int) -> str:
+        port_option = f"--port-mbps {self.port_mbps_per_worker * worker_count}"
+        return (f"--clients {round(self.clients_per_worker * worker_count)} --warmup {self.warmup_s} "
+                f"--connect {self.warmup_s / 4} {port_option if self.port_mbps_per_worker else ''} "
+                f"{self.load_options}")
+
+
+PRIVATE_LINKS = "--min-mbps 5 --max-mbps 50"
+SHARED_LINKS = f"{PRIVATE_LINKS} --shared-mbps 120"
+SINGLE_PASS = "--pattern partitioned --max-requests 32 --duration 60"
+STORM = f"{PRIVATE_LINKS} --pattern idle --resolve --connect 1 --warmup 0 --duration 2"
+
+# With 8 workers, it is the busiest router of a release: 3,300 consoles, and a port for 40 Gbit/s of content.
+RELEASE = RouterCase("--min-mbps 25 --max-mbps 1000 --tcp-fraction 0.03", clients_per_worker=3300 / 8,
+                     port_mbps_per_worker=44_000 / 8, warmup_s=8, content_count=3)
+SMALL_OBJECTS = RouterCase(f"{PRIVATE_LINKS} --max-requests 1", clients_per_worker=1500, is_warm=False,
+                           cache_ratio=100, content_count=500, size_bytes=500 * 16384)
+
+ROUTER_CASES = {
+    "release": RELEASE,
+    "release-unlimited": dataclasses.replace(RELEASE, port_mbps_per_worker=0),
+    "release-disk": dataclasses.replace(RELEASE, cache_ratio=0.5, has_disk_cache=True),
+    "release-cold": dataclasses.replace(RELEASE, is_warm=False),
+    "unshaped": RouterCase(),
+    "unshaped-dense": RouterCase("--dense"),
+    "same-generation": RouterCase("--pattern same"),
+    "paced": RouterCase(PRIVATE_LINKS, 250),
+    "paced-dense": RouterCase(f"{PRIVATE_LINKS} --dense", 100),
+    "paced-no-offload": RouterCase(PRIVATE_LINKS, 125, has_segmentation_offload=False),
+    "paced-tcp": RouterCase(f"{PRIVATE_LINKS} --tcp-fraction 1", 100),
+    "paced-disk": RouterCase(PRIVATE_LINKS, 125, cache_ratio=0.25, has_disk_cache=True),
+    "slow": RouterCase("--min-mbps 1 --max-mbps 1 --buffer-ms 200", 1000, warmup_s=8),
+    "shared": RouterCase(SHARED_LINKS, 700, warmup_s=8),
+    "shared-overload": RouterCase(SHARED_LINKS, 7500, warmup_s=14),
+    "cold": RouterCase(SINGLE_PASS, 8, warmup_s=0, is_warm=False),
+    "cold-evicting": RouterCase(SINGLE_PASS, 8, warmup_s=0, cache_ratio=0.1, is_warm=False),
+    "disk": RouterCase("--max-requests 6", 12, cache_ratio=0.1, has_disk_cache=True),
+    "merge": RouterCase("--pattern single --duration 60", 2500, warmup_s=0, is_warm=False),
+    "handshakes": RouterCase(STORM, 5000, is_warm=False),
+    "handshakes-beside-transfers": RouterCase(f"{SHARED_LINKS} --duration 3", 700, warmup_s=8,
+                                              storm_options=f"{STORM} --clients 20000 --first-subnet 128"),
+    "objects": SMALL_OBJECTS,
+    "objects-by-name": dataclasses.replace(SMALL_OBJECTS, load_options=f"{PRIVATE_LINKS} --resolve"),
+}
