@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 
+struct evp_mac_ctx_st;
 struct evp_md_ctx_st;
 
 namespace rankcast {
@@ -30,6 +31,16 @@ class Sha256 {
 
  private:
   std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> context_;
+};
+
+/// Computes any number of HMACs. Unlike compute_hmac(), it then writes no memory that other threads share.
+class HmacContext {
+ public:
+  HmacContext();
+  Digest compute_digest(ByteSpan key, ByteSpan message);
+
+ private:
+  std::unique_ptr<evp_mac_ctx_st, void (*)(evp_mac_ctx_st*)> context_;
 };
 
 Digest compute_sha256(ByteSpan bytes);

@@ -83,6 +83,7 @@ struct FaceContext {
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
   SecureRandom secure_random;
   Random random;
+  HmacContext hmac;
   FaceCounters counters;
   ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
   RatePool client_rate_pool;

@@ -77,7 +77,7 @@ class LaterPeerTest : public testing::TestWithParam<Role>, public DatagramSink {
     const Hello hello{.initiator_token = SessionToken{7}, .parameters = parameters};
     const Challenge challenge =
         parse_challenge(exchange_datagrams(encode_hello(hello))).value_or(Challenge{});
-    key_ = derive_session_keys(hello, challenge, {}).initiator_key;
+    key_ = derive_session_keys(hmac_, hello, challenge, {}).initiator_key;
     token_ = get_responder_token({hello, challenge.cookie});
     confirm_ = encode_confirm({hello, challenge.cookie});
   }
@@ -89,7 +89,7 @@ class LaterPeerTest : public testing::TestWithParam<Role>, public DatagramSink {
     Challenge challenge{.initiator_token = hello.initiator_token,
                         .timestamp_echo = hello.timestamp,
                         .parameters = parameters};
-    const SessionKeys keys = derive_session_keys(hello, challenge, {});
+    const SessionKeys keys = derive_session_keys(hmac_, hello, challenge, {});
     challenge.proof = keys.proof;
     key_ = keys.responder_key;
     token_ = hello.initiator_token;
@@ -97,6 +97,7 @@ class LaterPeerTest : public testing::TestWithParam<Role>, public DatagramSink {
   }
 
   std::vector<Bytes> datagrams_;
+  HmacContext hmac_;
   Digest key_{};
   SessionToken token_{};
   Bytes confirm_;

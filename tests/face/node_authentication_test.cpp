@@ -56,13 +56,14 @@ TEST_F(NodeAuthenticationTest, RouterCannotAnswerAsAnOrigin) {
 
 TEST_F(NodeAuthenticationTest, ConfirmCannotReplaceTheTlsExchange) {
   Challenge challenge;
+  HmacContext hmac;
   network_.set_packet_filter([&](testbed::SentPacket& packet) {
     if (const auto parsed = parse_challenge(packet.datagram)) challenge = *parsed;
     if (const auto request = parse_tls_request(packet.datagram)) {
       challenge.timestamp_echo = request->confirm.hello.timestamp;
       challenge.cookie = request->confirm.cookie;
       SecureChannel channel(HandshakeSide::kInitiator, request->confirm,
-                            derive_session_keys(request->confirm.hello, challenge, edge_identity_));
+                            derive_session_keys(hmac, request->confirm.hello, challenge, edge_identity_));
       ControlPacket control;
       Bytes sealed_control;
       channel.seal_control_packet(control, sealed_control);

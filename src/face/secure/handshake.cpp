@@ -13,8 +13,8 @@ HandshakeValue truncate_digest(const Digest& digest) {
   return ByteReader(digest).read_array<kHandshakeValueBytes>();
 }
 
-CookieIssuer::CookieIssuer(SecureRandom& random)
-    : key_(random.generate_digest()), time_offset_ns_(random.generate_integer()) {}
+CookieIssuer::CookieIssuer(SecureRandom& random, HmacContext& hmac)
+    : hmac_(&hmac), key_(random.generate_digest()), time_offset_ns_(random.generate_integer()) {}
 
 Cookie CookieIssuer::issue_cookie(TimePoint now, const Hello& hello, const SocketAddress& address) const {
   return {get_cookie_time(now), compute_mac(get_cookie_time(now), hello, address)};
@@ -41,10 +41,11 @@ HandshakeValue CookieIssuer::compute_mac(uint64_t issue_time, const Hello& hello
   writer.write_integer(issue_time);
   writer.write_bytes(address.ip.bytes);
   writer.write_integer(address.port);
-  return truncate_digest(compute_hmac(key_, message));
+  return truncate_digest(hmac_->compute_digest(key_, message));
 }
 
-SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity) {
+SessionKeys derive_session_keys(HmacContext& hmac, const Hello& hello, Challenge challenge,
+                                const IdentityPointer& identity) {
   const bool is_anonymous = hello.role == Role::kClient;
   RANKCAST_ASSERT(is_anonymous || identity);
   const Digest key = is_anonymous ? Digest{} : identity->get_handshake_key();
@@ -54,10 +55,11 @@ SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const I
   writer.write_bytes(as_byte_span("rankcast session"));
   writer.write_bytes(encode_hello(hello));
   writer.write_bytes(encode_challenge(challenge));
-  const Digest secret = compute_hmac(key, transcript);
+  const Digest secret = hmac.compute_digest(key, transcript);
   return {is_anonymous ? ProtectionMode::kChecksum : ProtectionMode::kGmac,
-          compute_hmac(secret, as_byte_span("initiator")), compute_hmac(secret, as_byte_span("responder")),
-          truncate_digest(compute_hmac(secret, as_byte_span("proof")))};
+          hmac.compute_digest(secret, as_byte_span("initiator")),
+          hmac.compute_digest(secret, as_byte_span("responder")),
+          truncate_digest(hmac.compute_digest(secret, as_byte_span("proof")))};
 }
 
 SessionToken get_responder_token(const Confirm& confirm) {

@@ -16,7 +16,8 @@ HandshakeValue truncate_digest(const Digest& digest);
 /// Validates addresses without keeping state.
 class CookieIssuer {
  public:
-  explicit CookieIssuer(SecureRandom& random);
+  /// `hmac` outlives the issuer.
+  CookieIssuer(SecureRandom& random, HmacContext& hmac);
 
   [[nodiscard]] Cookie issue_cookie(TimePoint now, const Hello& hello, const SocketAddress& address) const;
 
@@ -30,6 +31,7 @@ class CookieIssuer {
   [[nodiscard]] HandshakeValue compute_mac(uint64_t issue_time, const Hello& hello,
                                            const SocketAddress& address) const;
 
+  HmacContext* hmac_;
   Digest key_;
   uint64_t time_offset_ns_;  // Hides the host's uptime.
 };
@@ -43,7 +45,8 @@ struct SessionKeys {
 
 /// Ignores `challenge.proof`. `identity` is required unless the initiator is a client. Between nodes, the
 /// result protects only the TLS exchange, which gives the keys of the session.
-SessionKeys derive_session_keys(const Hello& hello, Challenge challenge, const IdentityPointer& identity);
+SessionKeys derive_session_keys(HmacContext& hmac, const Hello& hello, Challenge challenge,
+                                const IdentityPointer& identity);
 
 /// Returns the responder's token: the initiator's steering byte, then the first three bytes of the cookie's
 /// MAC.

@@ -25,7 +25,7 @@ HandshakeError convert_refusal_reason(RefusalReason reason) {
 HandshakeEndpoint::HandshakeEndpoint(FaceContext& context, FaceRegistry& registry)
     : context_(&context),
       registry_(&registry),
-      cookie_issuer_(context.secure_random),
+      cookie_issuer_(context.secure_random, context.hmac),
       authenticator_(context, registry, cookie_issuer_,
                      std::bind_front(&HandshakeEndpoint::queue_reply, this)),
       is_accepting_(context.options.role == Role::kRouter || context.options.role == Role::kOrigin) {}
@@ -127,7 +127,7 @@ HandshakeOutcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPat
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
   Challenge challenge =
       context_->make_challenge({*hello, cookie_issuer_.issue_cookie(now, *hello, path.remote)});
-  challenge.proof = derive_session_keys(*hello, challenge, context_->options.identity).proof;
+  challenge.proof = derive_session_keys(context_->hmac, *hello, challenge, context_->options.identity).proof;
   queue_reply(path, encode_challenge(challenge));
   return std::nullopt;
 }
@@ -147,7 +147,8 @@ HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan dat
     return std::nullopt;
   }
   face->hello.timestamp = challenge->timestamp_echo;
-  const SessionKeys keys = derive_session_keys(face->hello, *challenge, context_->options.identity);
+  const SessionKeys keys =
+      derive_session_keys(context_->hmac, face->hello, *challenge, context_->options.identity);
   if (!is_equal_constant_time(keys.proof, challenge->proof)) {
     if (keys.mode == ProtectionMode::kGmac) face->info.handshake_error = HandshakeError::kWrongNetworkKey;
     return FaceDropReason::kInvalidProof;
@@ -192,8 +193,8 @@ HandshakeOutcome HandshakeEndpoint::accept_face(TimePoint now, const NetworkPath
     return FaceDropReason::kInvalidCookie;
   }
   if (!check_admission(path, confirm.hello)) return FaceDropReason::kFaceLimit;
-  const SessionKeys keys =
-      derive_session_keys(confirm.hello, context_->make_challenge(confirm), context_->options.identity);
+  const SessionKeys keys = derive_session_keys(context_->hmac, confirm.hello,
+                                               context_->make_challenge(confirm), context_->options.identity);
   SecureChannel channel(HandshakeSide::kResponder, confirm, keys);
   if (!channel.is_authentic_control_packet(control_packet)) return FaceDropReason::kInvalidTag;
 

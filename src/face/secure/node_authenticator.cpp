@@ -66,8 +66,8 @@ HandshakeOutcome NodeAuthenticator::handle_request(TimePoint now, const NetworkP
   if (!request || request->confirm.hello.role == Role::kClient) return FaceDropReason::kMalformed;
   const auto& [confirm, flight] = *request;
   const auto cookie_age = cookie_issuer_->validate_cookie(now, confirm, path.remote);
-  const SessionKeys keys =
-      derive_session_keys(confirm.hello, context_->make_challenge(confirm), context_->options.identity);
+  const SessionKeys keys = derive_session_keys(context_->hmac, confirm.hello,
+                                               context_->make_challenge(confirm), context_->options.identity);
   const SessionToken token = get_responder_token(confirm);
   const Face* face = registry_->find_by_local_token(token);
   const bool has_session = face != nullptr && !face->info.is_outgoing && face->hello == confirm.hello;
