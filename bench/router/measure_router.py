@@ -18,7 +18,7 @@ from pathlib import Path
 
 from pattern_content import PatternContent
 from peers import ORIGIN_ADDRESSES, Content
-from router_cases import ROUTER_CASES, RouterCase
+from router_cases import HANDSHAKE_STORM, ROUTER_CASES, RouterCase
 from topology import BUILD_DIRECTORY, Command, Namespace, Process, read_line
 
 ROUTER_ADDRESS = "127.0.0.1:6363"
@@ -98,11 +98,12 @@ def measure_router(namespace: Namespace, content: PatternContent, case: RouterCa
 
     load = start_load(f"{case.get_load_options(arguments.workers)} {arguments.load_options}")
     figures: Figures = {}
-    if case.storm_options:
+    if case.has_handshake_storm:
         time.sleep(case.warmup_s)
-        storm = read_load_figures(start_load(case.storm_options), expects_data=False)
+        storm = read_load_figures(start_load(HANDSHAKE_STORM.get_load_options(arguments.workers)),
+                                  expects_data=False)
         figures["storm_p99_connect_s"] = storm.get("p99_connect_s", float("inf"))
-    figures |= read_load_figures(load, expects_data="--pattern idle" not in case.load_options)
+    figures |= read_load_figures(load, expects_data=case != HANDSHAKE_STORM)
     status = json.loads(run_command(namespace, [content.binary_path, "status", ROUTER_ADDRESS, "--json"]))
     process_text = "".join(Path(f"/proc/{router.pid}/{name}").read_text() for name in ("status", "io"))
     return figures | {"peak_rss_mib": find_number(r"VmHWM:\s*(\d+)", process_text) / 1024,
@@ -206,7 +207,8 @@ def main() -> None:
             with contextlib.ExitStack() as cleanup:
                 results[name, index].append(
                     measure_case(Namespace(cleanup, arguments.log), content, name, arguments))
-    columns = [column for column in COLUMNS if any(run.get(column) for run in itertools.chain(*results.values()))]
+    all_runs = list(itertools.chain(*results.values()))
+    columns = [column for column in COLUMNS if any(run.get(column) for run in all_runs)]
     print("|case|router|" + "|".join(columns) + "|\n" + "|-" * (len(columns) + 2) + "|")
     for (name, index), runs in results.items():
         print(f"|{name}|{index}|" + "|".join(format_cell(runs, column) for column in columns) + "|")

@@ -15,7 +15,7 @@ class RouterCase:
     is_warm: bool = True
     has_disk_cache: bool = False
     has_segmentation_offload: bool = True
-    storm_options: str = ""  # A second load, which starts after the warm-up.
+    has_handshake_storm: bool = False  # HANDSHAKE_STORM starts after the warm-up.
 
     def get_load_options(self, worker_count: int) -> str:
         port_option = f"--port-mbps {self.port_mbps_per_worker * worker_count}"
@@ -27,7 +27,10 @@ class RouterCase:
 PRIVATE_LINKS = "--min-mbps 5 --max-mbps 50"
 SHARED_LINKS = f"{PRIVATE_LINKS} --shared-mbps 120"
 SINGLE_PASS = "--pattern partitioned --max-requests 32 --duration 60"
-STORM = f"{PRIVATE_LINKS} --pattern idle --resolve --connect 1 --warmup 0 --duration 2"
+
+# With 8 workers, 20,000 consoles per second connect and resolve a name.
+HANDSHAKE_STORM = RouterCase(f"{PRIVATE_LINKS} --pattern idle --resolve --connect 2 --duration 2.2 "
+                             "--first-subnet 128", clients_per_worker=2 * 20_000 / 8, warmup_s=0, is_warm=False)
 
 # With 8 workers, it is the busiest router of a release: 3,300 consoles, and a port for 40 Gbit/s of content.
 RELEASE = RouterCase("--min-mbps 25 --max-mbps 1000 --tcp-fraction 0.03", clients_per_worker=3300 / 8,
@@ -55,9 +58,8 @@ ROUTER_CASES = {
     "cold-evicting": RouterCase(SINGLE_PASS, 8, warmup_s=0, cache_ratio=0.1, is_warm=False),
     "disk": RouterCase("--max-requests 6", 12, cache_ratio=0.1, has_disk_cache=True),
     "merge": RouterCase("--pattern single --duration 60", 2500, warmup_s=0, is_warm=False),
-    "handshakes": RouterCase(STORM, 5000, is_warm=False),
-    "handshakes-beside-transfers": RouterCase(f"{SHARED_LINKS} --duration 3", 700, warmup_s=8,
-                                              storm_options=f"{STORM} --clients 20000 --first-subnet 128"),
+    "handshakes": HANDSHAKE_STORM,
+    "handshakes-beside-transfers": RouterCase(f"{PRIVATE_LINKS} --duration 3", 250, has_handshake_storm=True),
     "objects": SMALL_OBJECTS,
     "objects-by-name": dataclasses.replace(SMALL_OBJECTS, load_options=f"{PRIVATE_LINKS} --resolve"),
 }
