@@ -22,8 +22,8 @@ local PACKET_TYPES = {
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
 local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position",
-  [8] = "rollout" }
-local PARAMETERS = { "max_open_interests", "idle_timeout", "accepts_redirect" }
+  [8] = "rollout", [10] = "service" }
+local PARAMETERS = { "max_open_interests", "idle_timeout", "accepts_redirect", "accepts_demand" }
 local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity",
   "redirect" }
 local NACK_REASONS = { [0] = "no route", "not closer", "overloaded", "unavailable", "invalid", "cancelled" }
@@ -101,6 +101,7 @@ define_field(ProtoField.bytes, "message", "Message")
 define_field(ProtoField.uint64, "max_open_interests", "Maximum open Interests")
 define_field(ProtoField.uint64, "idle_timeout", "Idle timeout (ms)")
 define_field(ProtoField.uint64, "accepts_redirect", "Accepts a redirect")
+define_field(ProtoField.uint64, "accepts_demand", "Accepts demand")
 define_field(ProtoField.uint64, "extension_type", "Extension field")
 define_field(ProtoField.bytes, "unknown", "Unknown bytes")
 protocol.fields = fields

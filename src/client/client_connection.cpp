@@ -67,7 +67,9 @@ void ClientConnection::collect_metrics(MetricList& metrics) const {
 
 Route ClientConnection::get_route(const ContentId& /*content_id*/) {
   Route route{.next_hops = paths_.list_faces()};
-  std::erase_if(route.next_hops, [this](FaceId face_id) { return resolver_.has_refused_name(face_id); });
+  std::erase_if(route.next_hops, [this](FaceId face_id) {
+    return resolver_.has_refused_name(face_id) || paths_.is_face_waiting(face_id);
+  });
   return route;
 }
 

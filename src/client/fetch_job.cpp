@@ -332,6 +332,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const TimePoint deadline =
       std::min({path_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
   if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
+  if (paths_->get_service().is_waiting()) last_progress_time_ = now;
   // No record can arrive over exhausted paths.
   if (!paths_->are_budgets_exhausted())
     last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);

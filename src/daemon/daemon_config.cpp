@@ -116,6 +116,12 @@ Result<double> parse_egress_limit(std::string_view text) {
                     format_rate(kMinEgressLimitBps), text);
 }
 
+Result<ServicePolicy> parse_service_policy(std::string_view text) {
+  if (text == "ordered") return ServicePolicy::kOrdered;
+  if (text == "equal") return ServicePolicy::kEqual;
+  return make_error(ErrorCode::kInvalidArgument, R"(expected "ordered" or "equal", found "{}")", text);
+}
+
 Result<SocketAddress> resolve_public_address(std::string_view text) {
   Result<SocketAddress> address = resolve_address(text);
   if (!address || is_referable_address(*address, address->ip)) return address;
@@ -225,6 +231,7 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
   reader.read_value("threads", options.worker_count, make_integer_parser<size_t>(1, kMaxRouterWorkers));
   reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
+  reader.read_value("service", options.service_policy, parse_service_policy);
   reader.read_value("public-address", options.discovery.public_address, resolve_public_address);
   reader.visit_values("client-prefix", [&](const SettingValue& value) -> Result<> {
     std::vector<IpPrefix>& prefixes = options.discovery.client_prefixes;

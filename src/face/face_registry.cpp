@@ -101,6 +101,7 @@ void FaceRegistry::end_session(TimePoint now, Face& face) {
   const FaceId face_id = face.id;
   const std::unique_ptr<Session> session = std::move(face.session);
   face.info.state = FaceState::kConnecting;
+  face.info.service = {};
   face.slack = {};
   if (UdpTransport* transport = std::exchange(face.udp_transport, nullptr))
     resettable_faces_.erase({transport->get_channel().get_remote_token(), face_id});

@@ -360,7 +360,8 @@ size_t FaceTable::count_omitted_stripes(FaceId face_id) const {
 FaceTable::AnswerCounts FaceTable::get_answer_counts(FaceId face_id) const {
   const Session* session = implementation_->find_session(face_id);
   if (session == nullptr) return {};
-  return {session->get_answers().get_queued_count(), session->get_answers().get_sent_count()};
+  return {session->get_answers().get_queued_count(), session->get_answers().get_sent_count(),
+          session->get_delivered_slice_count(), session->get_lost_slice_count()};
 }
 
 std::vector<std::pair<RequestId, GenerationKey>> FaceTable::list_open_interests(FaceId face_id) const {
@@ -393,6 +394,10 @@ void FaceTable::set_receive_rate_limit(FaceId face_id, std::optional<double> rat
   if (face == nullptr) return;
   face->receive_rate_limit_pps = rate_pps;
   if (face->session) face->session->get_transport().set_receive_rate_limit(rate_pps);
+}
+
+void FaceTable::set_send_rate_limit(FaceId face_id, double rate_pps) {
+  if (Face* face = implementation_->registry.find_face(face_id)) face->info.send_rate_limit_pps = rate_pps;
 }
 
 void FaceTable::set_coupled_rate(FaceId face_id, double goodput_pps) {

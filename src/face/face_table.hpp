@@ -106,7 +106,9 @@ class FaceTable final : public Node {
 
   struct AnswerCounts {
     size_t queued_slice_count = 0;
-    uint64_t sent_slice_count = 0;  ///< In this session.
+    uint64_t sent_slice_count = 0;       ///< In this session.
+    uint64_t delivered_slice_count = 0;  ///< As reported by the neighbor, like `lost_slice_count`.
+    uint64_t lost_slice_count = 0;
   };
   [[nodiscard]] AnswerCounts get_answer_counts(FaceId face_id) const;
 
@@ -122,6 +124,9 @@ class FaceTable final : public Node {
 
   /// Limits the rate at which the neighbor sends Data, in packets per second. nullopt removes the limit.
   void set_receive_rate_limit(FaceId face_id, std::optional<double> rate_pps);
+
+  /// Limits the rate at which the face sends Data, from its next feedback. Infinity removes the limit.
+  void set_send_rate_limit(FaceId face_id, double rate_pps);
 
   /// Reports the goodput of the other faces on the same link, with which the session competes as one flow.
   void set_coupled_rate(FaceId face_id, double goodput_pps);

@@ -2,8 +2,7 @@
 
 namespace rankcast {
 
-Session::Session(FaceContext& context, FaceId face_id, const FaceInfo& info,
-                 const TransportFactory& make_transport)
+Session::Session(FaceContext& context, FaceId face_id, FaceInfo& info, const TransportFactory& make_transport)
     : context_(&context),
       face_id_(face_id),
       info_(&info),
@@ -31,12 +30,19 @@ bool Session::handle_frame(TimePoint now, ByteSpan frame) {
 
 bool Session::handle_message(TimePoint now, MessageChannel channel, ByteSpan message) {
   if (!context_->is_anonymous(*info_) || is_open_to_clients(channel)) {
+    if (channel == MessageChannel::kService && info_->is_outgoing) handle_service_message(now, message);
     context_->notify_listeners(&FaceListener::handle_message, now, face_id_, channel, message);
     return true;
   }
   if (is_reserved_for_nodes(channel)) return false;
   context_->counters.count_drop(FaceDropReason::kUnsupportedRecord);
   return true;
+}
+
+void Session::handle_service_message(TimePoint now, ByteSpan message) {
+  const std::optional<ServiceMessage> fields = parse_service_message(message);
+  if (const auto* status = fields ? std::get_if<ServiceStatus>(&*fields) : nullptr)
+    info_->service = {status->state, now + status->start_delay, now + status->finish_delay};
 }
 
 }  // namespace rankcast

@@ -10,7 +10,7 @@ namespace rankcast {
 class Session final : private TransportListener {
  public:
   /// `context` and `info` outlive the session.
-  Session(FaceContext& context, FaceId face_id, const FaceInfo& info, const TransportFactory& make_transport);
+  Session(FaceContext& context, FaceId face_id, FaceInfo& info, const TransportFactory& make_transport);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
@@ -24,6 +24,8 @@ class Session final : private TransportListener {
   }
   [[nodiscard]] const auto& get_open_interests() const { return answers_.get_interests(); }
   [[nodiscard]] const AnswerQueue& get_answers() const { return answers_; }
+  [[nodiscard]] uint64_t get_delivered_slice_count() const { return delivered_slice_count_; }
+  [[nodiscard]] uint64_t get_lost_slice_count() const { return lost_slice_count_; }
 
  private:
   bool handle_frame(TimePoint now, ByteSpan frame) override;
@@ -36,17 +38,25 @@ class Session final : private TransportListener {
   [[nodiscard]] size_t get_queued_slice_count() const override { return answers_.get_queued_count(); }
   SliceBatch take_slices(size_t max_count) override { return answers_.take_slices(max_count); }
   void handle_slices_delivered(TimePoint now, const SliceRun& run) override {
+    delivered_slice_count_ += run.count;
     responder_.handle_slices_delivered(now, run);
   }
-  void handle_slices_lost(const SliceRun& run) override { answers_.handle_slices_lost(run); }
+  void handle_slices_lost(const SliceRun& run) override {
+    lost_slice_count_ += run.count;
+    answers_.handle_slices_lost(run);
+  }
+
+  void handle_service_message(TimePoint now, ByteSpan message);
 
   FaceContext* context_;
   FaceId face_id_;
-  const FaceInfo* info_;
+  FaceInfo* info_;
   std::unique_ptr<Transport> transport_;
   AnswerQueue answers_;
   InterestResponder responder_;
   InterestRequester requester_;
+  uint64_t delivered_slice_count_ = 0;
+  uint64_t lost_slice_count_ = 0;
 };
 
 }  // namespace rankcast

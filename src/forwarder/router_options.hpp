@@ -8,6 +8,7 @@
 #include "base/file_system.hpp"
 #include "discovery/router_discovery.hpp"
 #include "face/face_options.hpp"
+#include "ordering/port_scheduler.hpp"
 
 namespace rankcast {
 
@@ -53,6 +54,10 @@ struct RouterOptions {
   ExecutorQueues hash_executor;  ///< See ConsumerOptions. Runs its completions on the thread of worker 0.
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
+
+  /// Ordering shortens the mean fetch at a full port about 1.5 times (journal/ordered-service.md). It is off
+  /// until it has passed the tests of faults and of several routers.
+  ServicePolicy service_policy = ServicePolicy::kEqual;
   DiscoveryOptions discovery;
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.

@@ -8,11 +8,13 @@
 namespace rankcast {
 
 ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore& store,
-                             WorkerChannels& channels, RouterDiscovery& discovery)
+                             WorkerChannels& channels, RouterDiscovery& discovery,
+                             PortScheduler& port_scheduler)
     : worker_index_(face_options.worker_index),
       store_(&store),
       channels_(&channels),
       faces_(face_options),
+      service_agent_(faces_, port_scheduler),
       referral_service_(faces_, discovery),
       interest_pacer_(faces_, store.get_budget().get_capacity_bytes() / face_options.worker_count,
                       [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
@@ -50,9 +52,10 @@ TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
   for (const WorkerMessage& message : channels_->take_worker_messages(worker_index_)) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
-  return std::min(
-      {deadline, interest_pacer_.get_deadline(), get_silence_check_time(), referral_service_.poll(now),
-       discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline, faces_.poll(now, sink)});
+  return std::min({deadline, interest_pacer_.get_deadline(), get_silence_check_time(),
+                   service_agent_.poll(now), referral_service_.poll(now),
+                   discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
+                   faces_.poll(now, sink)});
 }
 
 void ServingWorker::collect_metrics(MetricList& metrics) const {

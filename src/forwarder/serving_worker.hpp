@@ -11,6 +11,7 @@
 #include "forwarder/silence_detector.hpp"
 #include "forwarder/worker_channels.hpp"
 #include "names/directory_service.hpp"
+#include "ordering/service_agent.hpp"
 #include "tables/content_store.hpp"
 
 namespace rankcast {
@@ -20,7 +21,7 @@ class Forwarder;
 class ServingWorker final : public RouterWorker, private InterestHandler, private FaceListener {
  public:
   ServingWorker(const FaceTableOptions& face_options, ContentStore& store, WorkerChannels& channels,
-                RouterDiscovery& discovery);
+                RouterDiscovery& discovery, PortScheduler& port_scheduler);
 
   /// Makes worker 0 drive the forwarder.
   void attach_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
@@ -78,6 +79,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   WorkerChannels* channels_;
   Forwarder* forwarder_ = nullptr;
   FaceTable faces_;
+  ServiceAgent service_agent_;
   ReferralService referral_service_;
   std::unique_ptr<DiscoveryAgent> discovery_agent_;    ///< Only on worker 0.
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.

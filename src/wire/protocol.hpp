@@ -72,12 +72,13 @@ enum class MessageChannel : uint8_t {
   kDiscovery = 5,     ///< Announcements between nodes, and referrals to clients.
   kReadPosition = 7,  ///< Where a client should start a long range.
   kRollout = 8,       ///< Fetch reports of clients, and surveys between nodes.
+  kService = 10,      ///< The demand of a client, and its turn at a full port.
 };
 
 inline bool is_open_to_clients(MessageChannel channel) {
   return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity ||
          channel == MessageChannel::kDiscovery || channel == MessageChannel::kReadPosition ||
-         channel == MessageChannel::kRollout;
+         channel == MessageChannel::kRollout || channel == MessageChannel::kService;
 }
 
 /// No release opens these channels to clients, so their use ends a client's session.

@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kMaxOpenInterestsType = 1;
 constexpr uint64_t kIdleTimeoutType = 2;
 constexpr uint64_t kAcceptsRedirectType = 3;
+constexpr uint64_t kAcceptsDemandType = 4;
 
 // A requester uses half of the limit. It needs one request, and most of the 16-bit IDs must stay unused.
 constexpr uint64_t kMinOpenInterests = 2;
@@ -26,6 +27,7 @@ Bytes encode_session_parameters(const SessionParameters& parameters) {
   if (parameters.idle_timeout != kDefaults.idle_timeout)
     write_varint_extension(writer, kIdleTimeoutType, parameters.idle_timeout / 1ms);
   if (parameters.accepts_redirect) write_varint_extension(writer, kAcceptsRedirectType, 1);
+  if (parameters.accepts_demand) write_varint_extension(writer, kAcceptsDemandType, 1);
   return bytes;
 }
 
@@ -39,6 +41,8 @@ std::optional<SessionParameters> parse_session_parameters(ByteSpan bytes) {
       parameters.idle_timeout = std::clamp(field.read_varint(), kMinIdleTimeoutMs, kMaxIdleTimeoutMs) * 1ms;
     } else if (type == kAcceptsRedirectType) {
       parameters.accepts_redirect = field.read_varint() != 0;
+    } else if (type == kAcceptsDemandType) {
+      parameters.accepts_demand = field.read_varint() != 0;
     }
   });
   return reader.accept_if_complete(parameters);

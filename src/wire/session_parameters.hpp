@@ -13,6 +13,7 @@ struct SessionParameters {
   size_t max_open_interests = 1024;  ///< The sender rejects further Interests as overloaded.
   Duration idle_timeout = 5s;        ///< The sender ends a client's session after this time without a packet.
   bool accepts_redirect = false;     ///< The receiver of the Hello may answer with RefusalReason::kRedirect.
+  bool accepts_demand = false;       ///< The sender is a router that reads ServiceDemand messages.
 
   bool operator==(const SessionParameters&) const = default;
 };

@@ -44,6 +44,8 @@ void add_router_options(Command& command, const RunContext& context, size_t host
       "--threads",
       std::to_string(thread_count > 0 ? thread_count
                                       : choose_router_thread_count(scenario, scenario.hosts[host_index])));
+  if (scenario.run.service != RouterService::kDefault)
+    command.add_option("--service", scenario.run.service == RouterService::kOrdered ? "ordered" : "equal");
   if (scenario.run.baseline == Baseline::kFullRankOnly) {
     select_modified_router(command, context);
     command.arguments.emplace_back("--full-rank-only");

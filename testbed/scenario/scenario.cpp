@@ -13,7 +13,7 @@ constexpr size_t kMaxFileBytes = size_t{4} << 20;
 
 RunSettings read_run_settings(TableReader table) {
   table.reject_unknown_keys({"environment", "cores", "memory_gib", "setup_timeout_s", "timeout_s",
-                             "unavailable_timeout_s", "baseline"});
+                             "unavailable_timeout_s", "baseline", "service"});
   const RunSettings defaults;
   return {.environment =
               table.get_choice<Environment>("environment", {"single_host", "cluster"}, defaults.environment),
@@ -25,7 +25,9 @@ RunSettings read_run_settings(TableReader table) {
           .baseline = table.get_choice<Baseline>("baseline",
                                                  {"none", "full_rank_only", "unmixed_forwarding",
                                                   "counter_rule", "uncoded_multipath", "per_request_timers"},
-                                                 defaults.baseline)};
+                                                 defaults.baseline),
+          .service =
+              table.get_choice<RouterService>("service", {"default", "ordered", "equal"}, defaults.service)};
 }
 
 void expand_tables(TableReader& root, std::string_view key, ExpansionState& state,

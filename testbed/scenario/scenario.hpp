@@ -32,6 +32,9 @@ inline bool uses_baseline_client(Baseline baseline) {
   return baseline == Baseline::kUncodedMultipath || baseline == Baseline::kPerRequestTimers;
 }
 
+/// The `--service` option of all routers.
+enum class RouterService : uint8_t { kDefault, kOrdered, kEqual };
+
 struct RunSettings {
   Environment environment = Environment::kSingleHost;
   size_t cores = 1;
@@ -40,6 +43,7 @@ struct RunSettings {
   Duration timeout = 600s;
   Duration unavailable_timeout = 60s;
   Baseline baseline = Baseline::kNone;
+  RouterService service = RouterService::kDefault;
 };
 
 enum class HostRole : uint8_t { kOrigin, kRouter, kClient };

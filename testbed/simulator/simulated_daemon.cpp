@@ -103,6 +103,9 @@ Result<Node*> SimulatedDaemon::create_router() {
         context.network.get_address(get_host_id()),
         {IpPrefix::from_ipv4(get_block_address(get_address_block(*area_index)), kAddressBlockLength)}};
   }
+  if (const RouterService service = context.scenario->run.service; service != RouterService::kDefault)
+    options.service_policy =
+        service == RouterService::kOrdered ? ServicePolicy::kOrdered : ServicePolicy::kEqual;
   if (context.scenario->run.baseline == Baseline::kFullRankOnly)
     options.faces.hooks.edit_interest = require_full_rank;
   for (const Fault& fault : context.scenario->faults) {

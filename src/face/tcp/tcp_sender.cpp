@@ -19,7 +19,7 @@ void TcpSender::queue_message(MessageChannel channel, ByteSpan message) {
 void TcpSender::handle_ping(TimePoint now, const TcpPing& ping) {
   rate_limit_pps_ = ping.rate_limit_pps == 0 ? INFINITY : static_cast<double>(ping.rate_limit_pps);
   if (ping.feedback) {
-    if (!pacer_) pacer_.emplace(*context_, info_->remote_role);
+    if (!pacer_) pacer_.emplace(*context_, *info_);
     pacer_->handle_feedback(now, *ping.feedback);
   }
   queue_packet(TcpPong{ping.timestamp, pacer_ ? pacer_->get_rate_hint_pps() : 0,

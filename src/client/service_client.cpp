@@ -1,0 +1,127 @@
+#include "client/service_client.hpp"
+
+#include <climits>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+// A router knows what it has sent itself, so declarations add only the progress on other faces.
+constexpr Duration kActiveDemandInterval = 2s;
+constexpr Duration kWaitingDemandInterval = 10s;
+
+/// A declaration is sent early if a rate has changed by more than a fifth, but at most this often.
+constexpr Duration kMinDemandInterval = 250ms;
+
+uint64_t to_content_rate_bps(double rate_pps) {
+  return static_cast<uint64_t>(std::min<double>(rate_pps * kSliceBytes * CHAR_BIT, kMaxServiceQuantity));
+}
+
+bool has_changed_significantly(const ServiceDemand& previous, const ServiceDemand& demand) {
+  const auto has_changed = [&](uint64_t ServiceDemand::* field) {
+    const auto [low, high] = std::minmax(previous.*field, demand.*field);
+    return 5 * (high - low) > high;
+  };
+  return previous.fetch_id != demand.fetch_id || previous.is_path_idle != demand.is_path_idle ||
+         (previous.remaining_bytes == 0) != (demand.remaining_bytes == 0) ||
+         has_changed(&ServiceDemand::console_rate_bps) || has_changed(&ServiceDemand::face_rate_bps) ||
+         has_changed(&ServiceDemand::free_rate_bps);
+}
+
+}  // namespace
+
+ServiceClient::ServiceClient(FaceTable& faces, Consumer& consumer) : faces_(&faces), consumer_(&consumer) {
+  faces.add_listener(*this);
+}
+
+void ServiceClient::begin_fetch(uint64_t fetch_id) {
+  demand_ = {.fetch_id = fetch_id};
+  start_time_.reset();
+}
+
+void ServiceClient::set_remaining_bytes(uint64_t size_bytes) {
+  demand_.remaining_bytes = size_bytes;
+  demand_.total_bytes = std::max(demand_.total_bytes, size_bytes);
+}
+
+bool ServiceClient::is_waiting(FaceId face_id) const {
+  const auto entry = declarations_.find(face_id);
+  return entry != declarations_.end() && entry->second.is_waiting;
+}
+
+void ServiceClient::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  if (is_waiting(face_id)) consumer_->invalidate_routes();
+  declarations_.erase(face_id);
+}
+
+void ServiceClient::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,
+                                   ByteSpan /*message*/) {
+  if (channel == MessageChannel::kService) update_wait(now, face_id, TimePoint::min());
+}
+
+void ServiceClient::update_wait(TimePoint now, FaceId face_id, TimePoint progress_time) {
+  const auto entry = declarations_.find(face_id);
+  if (entry == declarations_.end()) return;
+  Declaration& declaration = entry->second;
+  const FaceService& service = faces_->find_face(face_id)->service;
+  std::optional<TimePoint>& end_time = declaration.wait_end_time;
+  if (end_time && progress_time > (service.is_waiting() ? *end_time : now - kPathUpdateInterval))
+    end_time.reset();
+  if (service.is_waiting() && !end_time) end_time = now + (2 * (service.start_time - now));
+  const bool is_waiting = service.is_waiting() && now < *end_time && demand_.remaining_bytes > 0;
+  if (std::exchange(declaration.is_waiting, is_waiting) != is_waiting) consumer_->invalidate_routes();
+}
+
+void ServiceClient::update_faces(TimePoint now, std::span<const PathCapacity> paths, double rate_limit_pps) {
+  if (!start_time_) start_time_ = now;
+  double rate_pps = 0;
+  for (const PathCapacity& path : paths) rate_pps += path.rate_pps;
+  if (rate_pps == 0) return;
+  const double scale = std::min(1.0, rate_limit_pps / rate_pps);
+  demand_.age = now - *start_time_;
+  demand_.console_rate_bps = to_content_rate_bps(scale * rate_pps);
+  for (const PathCapacity& path : paths) {
+    if (path.rate_pps > 0) declare_path(now, {path.table, scale * path.rate_pps}, demand_);
+  }
+}
+
+void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand) {
+  const std::vector<const Endpoint*> endpoints = path.table->list_endpoints([&](const Endpoint& endpoint) {
+    return endpoint.is_open() && path.table->get_face(endpoint).state == FaceState::kUp;
+  });
+  double active_count = 0;
+  for (const Endpoint* endpoint : endpoints) {
+    update_wait(now, endpoint->face_id, endpoint->progress_time);
+    active_count += is_waiting(endpoint->face_id) ? 0 : 1;
+  }
+  for (const Endpoint* endpoint : endpoints) {
+    if (!path.table->get_face(*endpoint).remote_parameters.accepts_demand) continue;
+    demand.face_rate_bps = to_content_rate_bps(path.rate_pps / static_cast<double>(endpoints.size()));
+    demand.free_rate_bps =
+        to_content_rate_bps(path.rate_pps / (active_count + (is_waiting(endpoint->face_id) ? 1 : 0)));
+    declare_face(now, endpoint->face_id, demand);
+  }
+}
+
+void ServiceClient::declare_face(TimePoint now, FaceId face_id, const ServiceDemand& demand) {
+  if (const auto entry = declarations_.find(face_id); entry != declarations_.end()) {
+    const Declaration& previous = entry->second;
+    Duration interval = previous.is_waiting ? kWaitingDemandInterval : kActiveDemandInterval;
+    if (previous.demand.remaining_bytes - demand.remaining_bytes > previous.demand.remaining_bytes / 16)
+      interval = kActiveDemandInterval;
+    if (has_changed_significantly(previous.demand, demand)) {
+      interval = kMinDemandInterval;
+    } else if (demand.remaining_bytes == 0) {
+      return;
+    }
+    if (now < previous.send_time + interval) return;
+  } else if (demand.remaining_bytes == 0) {
+    return;
+  }
+  Declaration& declaration = declarations_[face_id];
+  declaration.demand = demand;
+  declaration.send_time = now;
+  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(demand));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,1 @@
+rankcast_add_library(ordering rankcast_face)

@@ -1,0 +1,97 @@
+#include "ordering/service_agent.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// A new estimate alone is sent at most this often, and only if it differs by more than this plus a tenth.
+constexpr Duration kEstimateInterval = 5s;
+constexpr Duration kEstimateTolerance = 1s;
+
+}  // namespace
+
+ServiceAgent::ServiceAgent(FaceTable& faces, PortScheduler& scheduler)
+    : faces_(&faces), scheduler_(&scheduler) {
+  faces.add_listener(*this);
+}
+
+void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
+  if (!faces_->find_face(face_id)->is_incoming_client()) return;
+  clients_[face_id] = {};
+  if (next_report_time_ != kNoDeadline) return;
+  report_time_ = now;
+  next_report_time_ = now + kPortSampleInterval;
+}
+
+void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.erase(face_id); }
+
+void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
+  if (channel != MessageChannel::kService) return;
+  const auto entry = clients_.find(face_id);
+  const std::optional<ServiceMessage> fields = parse_service_message(message);
+  const auto* demand = fields ? std::get_if<ServiceDemand>(&*fields) : nullptr;
+  if (demand == nullptr || entry == clients_.end()) return;
+  Client& client = entry->second;
+  client.demand = demand->remaining_bytes > 0 ? std::optional(*demand) : std::nullopt;
+  client.demand_time = now;
+  client.demand_delivered_count = faces_->get_answer_counts(face_id).delivered_slice_count;
+}
+
+TimePoint ServiceAgent::poll(TimePoint now) {
+  if (now < next_report_time_) return next_report_time_;
+  std::vector<FaceReport> reports;
+  reports.reserve(clients_.size());
+  for (auto& [face_id, client] : clients_) reports.push_back(make_report(now, face_id, client));
+  const std::vector<FaceGrant> grants =
+      scheduler_->exchange_reports(now, faces_->get_options().worker_index, std::move(reports));
+  for (auto grant = grants.begin(); auto& [face_id, client] : clients_)
+    apply_grant(now, face_id, client, *grant++);
+  report_time_ = now;
+  next_report_time_ =
+      clients_.empty() ? kNoDeadline
+                       : std::max(next_report_time_, now - (kPortSampleInterval / 2)) + kPortSampleInterval;
+  return next_report_time_;
+}
+
+FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& client) const {
+  const auto previous = std::exchange(client.counts, faces_->get_answer_counts(face_id));
+  const auto to_rate = [&](uint64_t slice_count) {
+    return static_cast<double>(slice_count * kSliceBytes) / to_seconds(now - report_time_);
+  };
+  const bool is_backlogged = client.counts.queued_slice_count > 0;
+  client.backlog_fraction =
+      client.status.state == ServiceState::kWaiting
+          ? 1
+          : std::lerp(client.backlog_fraction, is_backlogged ? 1.0 : 0.0, 1.0 / kSamplesPerPeriod);
+  const double loss_rate = to_rate(client.counts.lost_slice_count - previous.lost_slice_count);
+  FaceReport report{
+      .demand = client.demand,
+      .address = get_quota_address(faces_->find_face(face_id)->path.remote.ip),
+      .send_rate = loss_rate + to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
+      .loss_rate = loss_rate,
+      .is_backlogged = client.backlog_fraction > 0.5};
+  if (report.demand) {
+    report.demand->age += now - client.demand_time;
+    const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;
+    report.demand->remaining_bytes -= std::min(report.demand->remaining_bytes, delivered_count * kSliceBytes);
+  }
+  return report;
+}
+
+void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant) {
+  faces_->set_send_rate_limit(face_id, grant.rate_limit / kSliceBytes);
+  const ServiceStatus& status = grant.status;
+  const Duration elapsed_time = now - client.status_time;
+  const Duration error = std::chrono::abs(client.status.finish_delay - elapsed_time - status.finish_delay);
+  const bool has_new_estimate = status.state != ServiceState::kUnordered &&
+                                elapsed_time >= kEstimateInterval &&
+                                error > kEstimateTolerance + (status.finish_delay / 10);
+  if (status.state == client.status.state && !has_new_estimate) return;
+  client.status = status;
+  client.status_time = now;
+  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(status));
+}
+
+}  // namespace rankcast

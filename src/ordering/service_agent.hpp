@@ -1,0 +1,44 @@
+// Connects the client faces of one worker with the router's PortScheduler.
+#pragma once
+
+#include <map>
+
+#include "face/face_table.hpp"
+#include "ordering/port_scheduler.hpp"
+
+namespace rankcast {
+
+class ServiceAgent final : private FaceListener {
+ public:
+  /// `faces` and `scheduler` outlive the agent.
+  ServiceAgent(FaceTable& faces, PortScheduler& scheduler);
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+ private:
+  struct Client {
+    std::optional<ServiceDemand> demand;
+    TimePoint demand_time;
+    uint64_t demand_delivered_count = 0;  ///< Slices, when `demand` arrived.
+    FaceTable::AnswerCounts counts;       ///< At the last report.
+    double backlog_fraction = 1;          ///< Of the recent reports.
+    ServiceStatus status;                 ///< As last sent.
+    TimePoint status_time;
+  };
+
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
+
+  FaceReport make_report(TimePoint now, FaceId face_id, Client& client) const;
+  void apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant);
+
+  FaceTable* faces_;
+  PortScheduler* scheduler_;
+  std::map<FaceId, Client> clients_;
+  TimePoint report_time_;
+  TimePoint next_report_time_ = kNoDeadline;
+};
+
+}  // namespace rankcast
