@@ -4,6 +4,15 @@
 #include "rollout/fetch_reporter.hpp"
 
 namespace rankcast {
+namespace {
+
+// Input waits for a part of the shortest round trip, so that a console wakes once per batch instead of once
+// per packet. Short fetches, which latency bounds, never wait. See journal/client-wake-ups.md.
+constexpr int kInputDelaysPerRoundTrip = 8;
+constexpr Duration kMaxInputDelay = 8ms;
+constexpr Duration kInputDelayUpdateInterval = 1s;
+
+}  // namespace
 
 FetchNode::FetchNode(const FetchOptions& options, FetchOutput& output)
     : connection_(std::make_unique<ClientConnection>(options)) {
@@ -15,7 +24,8 @@ FetchNode::~FetchNode() = default;
 void FetchNode::start_next_fetch(const FetchOptions& options, FetchOutput& output) {
   if (job_) job_->cancel_requests();
   keep_alive_time_ = options.keep_alive_time;
-  close_time_ = kNoDeadline;
+  close_time_ = input_delay_update_time_ = kNoDeadline;
+  max_input_delay_ = {};
   job_ = std::make_unique<FetchJob>(*connection_, options, output);
   reporter_ = std::make_unique<FetchReporter>(connection_->get_faces(), count_useful_bytes());
 }
@@ -26,12 +36,28 @@ void FetchNode::handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan
 
 TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) {
   if (now - kSuspensionThreshold > next_poll_time_) handle_suspension(now);
+  update_max_input_delay(now);
   TimePoint deadline = job_->poll(now);
   if (reporter_ && get_manifest()) report_fetch(now);
   if (const auto& result = get_result())
     deadline = poll_idle_connection(now, *result ? keep_alive_time_ : 0s);
   next_poll_time_ = std::max(now, std::min(deadline, connection_->poll_faces(now, sink)));
   return next_poll_time_;
+}
+
+void FetchNode::update_max_input_delay(TimePoint now) {
+  if (input_delay_update_time_ == kNoDeadline) input_delay_update_time_ = now + kInputDelayUpdateInterval;
+  if (now < input_delay_update_time_) return;
+  input_delay_update_time_ = now + kInputDelayUpdateInterval;
+  const FaceTable& faces = connection_->get_faces();
+  max_input_delay_ = kMaxInputDelay;
+  for (const FaceId face_id : faces.list_faces()) {
+    const FaceInfo& face = *faces.find_face(face_id);
+    if (face.state != FaceState::kUp) continue;
+    // TCP gives no arrival times, so its controller would take the delay for a queue.
+    max_input_delay_ =
+        std::min(max_input_delay_, face.path.is_tcp() ? 0ns : face.min_rtt / kInputDelaysPerRoundTrip);
+  }
 }
 
 void FetchNode::handle_suspension(TimePoint now) { job_->handle_suspension(now); }

@@ -26,6 +26,7 @@ class FetchNode final : public Node {
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  [[nodiscard]] Duration get_max_input_delay() const override { return max_input_delay_; }
 
   // The driver calls poll() after each of these.
   PathIndex add_path(PathOptions path);
@@ -88,6 +89,7 @@ class FetchNode final : public Node {
   TimePoint poll_idle_connection(TimePoint now, Duration keep_alive_time);
   [[nodiscard]] uint64_t count_useful_bytes() const;
   void report_fetch(TimePoint now);
+  void update_max_input_delay(TimePoint now);
 
   std::unique_ptr<ClientConnection> connection_;
   std::unique_ptr<FetchJob> job_;
@@ -95,6 +97,8 @@ class FetchNode final : public Node {
   Duration keep_alive_time_{};
   TimePoint close_time_ = kNoDeadline;
   TimePoint next_poll_time_ = kNoDeadline;
+  Duration max_input_delay_{};
+  TimePoint input_delay_update_time_ = kNoDeadline;  ///< kNoDeadline until the first poll() of a fetch.
 };
 
 }  // namespace rankcast

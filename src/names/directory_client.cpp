@@ -218,7 +218,8 @@ void DirectoryClient::update_paths(TimePoint now) {
   const std::vector<FaceId> face_ids = list_queried_faces(*faces_);
   std::erase_if(paths_, [&](const auto& item) { return std::ranges::count(face_ids, item.first) == 0; });
   for (const FaceId face_id : face_ids) {
-    paths_.try_emplace(face_id, Path{.open_time = now, .start_time = now});
+    // A new Path formats its error, which is too slow for each poll.
+    if (!paths_.contains(face_id)) paths_.emplace(face_id, Path{.open_time = now, .start_time = now});
   }
   pathless_deadline_ =
       paths_.empty() ? std::min(pathless_deadline_, now + kPathConnectionTimeout) : kNoDeadline;
