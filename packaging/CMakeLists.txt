@@ -11,7 +11,7 @@ install(FILES copyright TYPE DOC)
 
 set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankcast)
 install(EXPORT rankcast NAMESPACE rankcast:: FILE rankcast-config.cmake DESTINATION ${cmake_directory})
-write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
 
 if(WIN32)

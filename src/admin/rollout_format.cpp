@@ -53,7 +53,8 @@ json describe_router(const RouterReport& router) {
                       {"egress_bps", status.egress_bps},
                       {"cpu_percent", status.cpu_percent},
                       {"starved_percent", status.starved_percent},
-                      {"is_draining", status.is_draining}});
+                      {"is_draining", status.is_draining},
+                      {"version", status.version.empty() ? json() : json(status.version)}});
   return description;
 }
 
@@ -100,8 +101,8 @@ std::string format_total(const json& total) {
 }
 
 std::string format_routers(const json& routers) {
-  std::vector<std::vector<std::string>> rows{
-      {"ROUTER", "CACHED", "ACTIVE", "COMPLETED", "SPEED P10", "P50", "P90", "EGRESS", "CPU", "LIMIT"}};
+  std::vector<std::vector<std::string>> rows{{"ROUTER", "CACHED", "ACTIVE", "COMPLETED", "SPEED P10", "P50",
+                                              "P90", "EGRESS", "CPU", "LIMIT", "VERSION"}};
   for (size_t index = 0; index < std::min(routers.size(), kMaxShownRouterCount); ++index) {
     const json& router = routers[index];
     const json& speeds = router[router["active_fetches"] > 0 ? "active_speeds" : "completed_speeds"];
@@ -110,7 +111,8 @@ std::string format_routers(const json& routers) {
          router["content_id"].is_null() ? "unknown name" : format_share(router["cached_share"]),
          router["active_fetches"].dump(), router["completed_fetches"].dump(), format_speed(speeds["p10_bps"]),
          format_speed(speeds["p50_bps"]), format_speed(speeds["p90_bps"]), format_speed(router["egress_bps"]),
-         router["cpu_percent"].dump() + "%", router["limit"]});
+         router["cpu_percent"].dump() + "%", router["limit"],
+         router["version"].is_null() ? json("< 0.5.0") : router["version"]});
   }
   std::string text = format_table(rows);
   if (routers.size() > kMaxShownRouterCount)

@@ -1,2 +1,1 @@
 rankcast_add_library(cli rankcast_config CLI11::CLI11 nlohmann_json::nlohmann_json spdlog::spdlog)
-target_compile_definitions(rankcast_cli PRIVATE RANKCAST_VERSION="${PROJECT_VERSION}")

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
+#include "base/version.hpp"
 #include "cli/output.hpp"
 #include "cli/process.hpp"
 #include "config/command_error.hpp"
@@ -86,7 +87,7 @@ void configure_logging(const std::string& program_name) {
 
 void run_command(const ProgramDefinition& program, std::span<char*> arguments) {
   CLI::App app(program.description, program.name);
-  app.set_version_flag("--version", fmt::format("{} {}", program.name, RANKCAST_VERSION));
+  app.set_version_flag("--version", fmt::format("{} {}", program.name, get_release_version()));
   app.allow_windows_style_options(false);  // A name starts with a slash.
   app.require_subcommand(0, 1);
   program.add_commands(app);

@@ -8,6 +8,7 @@
 #include "admin/admin_server.hpp"
 #include "admin/process_metrics.hpp"
 #include "admin/status_checks.hpp"
+#include "base/version.hpp"
 #include "cli/output.hpp"
 #include "coding/coding_buffer.hpp"
 #include "config/key_files.hpp"
@@ -70,7 +71,7 @@ class Daemon final : private AdminSource {
     }
     peer_resolver_.set_peers(initial_config_.peers);
     workers_.start_threads([this](size_t worker_index) -> Node& { return service_->get_node(worker_index); });
-    spdlog::info("rankcast {} {} started on {}", RANKCAST_VERSION, to_string(role_),
+    spdlog::info("rankcast {} {} started on {}", get_release_version(), to_string(role_),
                  listen_address_.to_string());
     if (const Result<> result = write_stdout(announcement + "\n"); !result)
       spdlog::warn(result.error().message);
@@ -129,7 +130,7 @@ class Daemon final : private AdminSource {
       std::ranges::move(list->metrics, std::back_inserter(total.metrics));
     }
     total.add_gauge("rankcast_build_info", "The version and role of the daemon.", 1,
-                    {{"version", RANKCAST_VERSION}, {"role", std::string(to_string(role_))}});
+                    {{"version", get_release_version()}, {"role", std::string(to_string(role_))}});
     total.add_gauge("rankcast_config_last_reload_successful",
                     "0 if the last SIGHUP found an invalid configuration.",
                     is_last_reload_successful_ ? 1 : 0);
@@ -167,7 +168,7 @@ class Daemon final : private AdminSource {
     status->update({{"role", to_string(role_)},
                     {"can_serve", errors->empty()},
                     {"service_errors", error_rows},
-                    {"version", RANKCAST_VERSION},
+                    {"version", get_release_version()},
                     {"listen", listen_address_.to_string()},
                     {"uptime_s", to_seconds(get_current_time() - start_time_)}});
     return status;

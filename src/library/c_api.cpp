@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/version.hpp"
 #include "content/name.hpp"
 #include "library/c_boundary.hpp"
 #include "library/local_output.hpp"
@@ -159,7 +160,7 @@ namespace client = rankcast::client;
 using client::catch_errors;
 using client::check_pointer;
 
-const char* rankcast_get_version() { return RANKCAST_VERSION; }
+const char* rankcast_get_version() { return rankcast::get_release_version(); }
 
 const char* rankcast_get_error_message() { return client::last_error_message.data(); }
 

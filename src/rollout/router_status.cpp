@@ -7,9 +7,19 @@ namespace rankcast {
 namespace {
 
 constexpr uint8_t kMaxPercent = 100;
+constexpr uint64_t kVersionField = 1;
+constexpr size_t kMaxVersionBytes = 32;
 
 FetchSpeeds read_fetch_speeds(ByteReader& reader) {
   return {SpeedHistogram::read_fields(reader), SpeedHistogram::read_fields(reader)};
+}
+
+/// Returns an empty string unless the version is short and printable.
+std::string read_version(ByteReader& reader) {
+  const std::string_view version = as_string_view(reader.read_bytes(reader.get_remaining_size()));
+  const bool is_printable =
+      std::ranges::all_of(version, [](char character) { return character > ' ' && character <= '~'; });
+  return std::string(is_printable && version.size() <= kMaxVersionBytes ? version : "");
 }
 
 }  // namespace
@@ -38,6 +48,8 @@ Bytes encode_router_status(const RouterStatus& status) {
   writer.write_varint(status.starved_percent);
   write_flag(writer, status.is_draining);
   writer.write_sized_bytes(status.prefetch_progress);
+  writer.write_varint(kVersionField);
+  writer.write_sized_bytes(as_byte_span(status.version));
   return bytes;
 }
 
@@ -58,7 +70,9 @@ std::optional<RouterStatus> parse_router_status(ByteSpan bytes) {
       .is_draining = read_flag(reader)};
   const ByteSpan progress = reader.read_sized_bytes();
   status.prefetch_progress.assign(progress.begin(), progress.end());
-  skip_extensions(reader);
+  read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
+    if (type == kVersionField) status.version = read_version(field_reader);
+  });
   return reader.accept_if_complete(std::move(status));
 }
 

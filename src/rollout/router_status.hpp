@@ -33,6 +33,7 @@ struct RouterStatus {
   bool is_draining = false;
 
   Bytes prefetch_progress;  ///< Empty, or a result of encode_prefetch_progress().
+  std::string version;      ///< Empty before release 0.5.0.
   bool operator==(const RouterStatus&) const = default;
 };
 

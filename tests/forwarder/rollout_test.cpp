@@ -1,6 +1,7 @@
 // Surveys, fetch reports and network-wide prefetches on real routers.
 #include <gmock/gmock.h>
 
+#include "base/version.hpp"
 #include "forwarder/rollout/network_prefetch.hpp"
 #include "rollout/survey_node.hpp"
 #include "tests/forwarder/router_network.hpp"
@@ -87,6 +88,7 @@ TEST_F(RolloutTest, CancelledFetchIsNeitherActiveNorCompleted) {
   client.node->cancel_fetch();
   network.run_for(200ms);
   const RouterStatus status = get_status(router);
+  EXPECT_EQ(status.version, get_release_version());
   EXPECT_EQ(status.fetches, FetchSpeeds{});
   EXPECT_GT(status.cached_bytes, 0);
   EXPECT_LT(status.cached_bytes, status.size_bytes);

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/version.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -48,7 +50,7 @@ void RolloutMonitor::add_sample(TimePoint now, const StarvationSample& sample) {
 }
 
 Bytes RolloutMonitor::answer_survey(TimePoint now, const SurveyRequest& request) {
-  RouterStatus status;
+  RouterStatus status{.version = get_release_version()};
   if (const Result<ContentReference> reference = parse_content_reference(request.name)) {
     measure_cached_share(prefetch_service_->list_contents(*reference), kMaxSurveyLookups, status);
     if (request.prefetch_id) {
