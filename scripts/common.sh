@@ -56,11 +56,14 @@ install_packages() {
   for server in "${servers[@]}"; do unpack_package "$server"; done
 }
 
+# Concurrent scripts can share a build directory, because this function and build_targets lock it.
 # Arguments: build_directory, CMake options.
 configure_build() {
   local launcher
   launcher=$(command -v ccache || true)
-  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$launcher cmake -S . -B "$1" --log-level=WARNING "${@:2}"
+  mkdir -p "$1"
+  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$launcher \
+    flock "$1" cmake -S . -B "$1" --log-level=WARNING "${@:2}"
 }
 
 # Arguments: cross target, build_directory. scripts/cross-dependencies must have run.
@@ -69,7 +72,7 @@ configure_cross_build() {
     "-DCMAKE_FIND_ROOT_PATH=$PWD/build-$1/root" --no-warn-unused-cli
 }
 
-# Arguments: build_directory, targets.
+# Compilers have no timeout, so they yield to concurrent tests. Arguments: build_directory, targets.
 build_targets() {
-  cmake --build "$1" --parallel "$job_count" --target "${@:2}"
+  flock "$1" nice -n 15 cmake --build "$1" --parallel "$job_count" --target "${@:2}"
 }

@@ -25,7 +25,9 @@ def list_requirements(path):
     variables = set(re.findall(r"RANKCAST_[0-9A-F]{7,8}\b", source))
     if "wine_client" in source:
         variables.add("RANKCAST_WINDOWS_CASES")
-    if path.parent.name == "transfers" and "run_simulations" not in source:
+    if "report_timing_sweep" in source:
+        variables.add("RANKCAST_SWEEP_CASES")
+    elif path.parent.name == "transfers" and "run_simulations" not in source:
         variables.add("RANKCAST_REAL_TIME_CASES")
     return variables
 
@@ -35,6 +37,8 @@ def make_parameter(path):
     for variable in sorted(list_requirements(path)):
         marks.append(pytest.mark.skipif(variable not in os.environ, reason=f"needs {variable}"))
         marks.append(pytest.mark.has_requirement)
+    if "sched_setaffinity" in path.read_text():
+        marks.append(pytest.mark.exclusive)
     for device, pattern in REQUIRED_DEVICES.items():
         if re.search(pattern, path.read_text()):
             marks.append(pytest.mark.skipif(not os.path.exists(device), reason=f"needs {device}"))

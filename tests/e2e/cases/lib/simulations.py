@@ -29,6 +29,6 @@ def report_timing_sweep(binary, seed, timing_count):
     arguments = [f"--first-seed={seed}", "--seeds=1", "--scenario=degraded", f"--timings={timing_count}"]
     arguments.append(f"--threads={len(os.sched_getaffinity(0))}")
     run = subprocess.run(
-        [binary.with_name("rankcast-testbed"), "check", *arguments], capture_output=True, text=True
+        ["nice", binary.with_name("rankcast-testbed"), "check", *arguments], capture_output=True, text=True
     )
     report_result(run.returncode == 0, run.stdout.splitlines()[-1])

@@ -11,4 +11,4 @@ from operations import IS_CONTROL
 from simulations import report_timing_sweep
 
 seed, timing_count = (14002164, 1) if IS_CONTROL else (14002165, 64)
-report_timing_sweep(create_network().binary, seed, timing_count)
+report_timing_sweep(create_network(case_timeout_s=600).binary, seed, timing_count)

@@ -2,7 +2,7 @@
 twice its loss-free time.
 
 The links have 100 Mbit/s and 40 ms, and drop UDP. The router is warm. The case needs the build target
-tun_link_benchmark, and CASE_TIMEOUT_S=900.
+tun_link_benchmark.
 
 Expected: none of 300 fetches exceeds twice the loss-free median. CONTROL=1 runs 30 fetches without loss.
 """
@@ -54,7 +54,7 @@ def measure_fetch_times_s(link_index, loss_rate, fetch_count):
     return times_s
 
 
-network = create_network()
+network = create_network(case_timeout_s=900)
 link_program = network.binary.parents[1] / "bench/bin/tun_link_benchmark"
 require_condition(link_program.exists(), f"{link_program} is not built")
 client = ClientNamespace()
