@@ -24,6 +24,9 @@ constexpr double kBaselineChangeMargin = 2.5;
 /// The relative error of the baselines that must not lower the rate.
 constexpr double kBaselineTolerance = 0.04;
 
+/// A baseline is heavy above kSupportedLoss plus two standard errors, or plus this if that is less.
+constexpr double kMaxHeavyLossMargin = 0.04;
+
 /// Per packet, if kSupportedLoss comes in bursts.
 constexpr double kBurstLossVariance = 1.1;
 
@@ -41,9 +44,13 @@ double get_lost_fraction(const PacketCounts& counts) {
   return std::max(0.0, counts.sent - counts.received) / std::max(counts.sent, 1.0);
 }
 
-/// On a shared link, more loss in a baseline is probably an overload that the pauses have not ended.
+/// In a group, a baseline can include an overload that the pauses have not ended.
+bool is_overload_suspected(const PathModel& model) {
+  return model.is_link_shared() && model.hint_pps > 0 && !model.has_heavy_random_loss;
+}
+
 double get_max_random_loss(const PathModel& model) {
-  return model.is_link_shared() && model.hint_pps > 0 ? kSupportedLoss : kMaxRandomLoss;
+  return is_overload_suspected(model) ? kSupportedLoss : kMaxRandomLoss;
 }
 
 double get_margin(const PathModel& model) {
@@ -100,11 +107,21 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
   }
 }
 
+bool LossEstimator::has_heavy_random_loss(const PathModel& model) const {
+  // The baselines withhold twice the suspected overload, which ends it unless other senders keep the buffer
+  // full.
+  const double margin = std::min(kMaxHeavyLossMargin, 2 * compute_gap_noise(baseline_, total_));
+  return get_gap_rate(baseline_) > kSupportedLoss + margin && !model.is_buffer_full;
+}
+
 void LossEstimator::update_model(PathModel& model) const {
   model.random_loss = std::min(get_loss_rate(), kSupportedLoss);
   model.recent_loss = get_lost_fraction(recent_);
+  model.has_heavy_random_loss = has_heavy_random_loss(model);
+  // The errors of a group's faces cancel at their bottleneck, so a tolerance there would only overload it.
+  const double tolerance = is_overload_suspected(model) ? 0 : kBaselineTolerance;
   const double baseline_loss =
-      std::min((1 + kBaselineTolerance) * get_gap_rate(baseline_), get_max_random_loss(model));
+      std::min((1 + tolerance) * get_gap_rate(baseline_), get_max_random_loss(model));
   model.excess_loss = std::min(get_gap_rate(recent_), 1.0) - baseline_loss;
   model.loss_noise = compute_gap_noise(recent_, baseline_);
 

@@ -22,6 +22,8 @@ class LossEstimator {
   /// Returns only the marks, and the loss that no supported random loss explains. It needs no baseline.
   [[nodiscard]] double compute_certain_loss(const PathModel& model) const;
 
+  [[nodiscard]] bool has_heavy_random_loss(const PathModel& model) const;
+
   PacketCounts recent_;
   double longest_gap_packets_ = 0;  ///< Of `recent_`, with the same decay.
   PacketCounts current_baseline_;

@@ -47,8 +47,10 @@ struct PathModel {
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
   double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
   double jitter_s = 0;
+  bool is_buffer_full = false;  ///< See QueueEstimator::is_buffer_full().
 
-  double random_loss = 0;  ///< At most kSupportedLoss.
+  double random_loss = 0;              ///< At most kSupportedLoss.
+  bool has_heavy_random_loss = false;  ///< Loss above kSupportedLoss does not fall with the rate.
   double recent_loss = 0;
   double excess_loss = 0;        ///< The recent loss minus that of the baselines. It is unbiased, but noisy.
   double loss_noise = 0;         ///< The standard error of `excess_loss`.
@@ -83,6 +85,11 @@ struct PathModel {
 
   /// A link's jitter spreads the packets of a burst, and waiting behind the bursts of other flows does not.
   [[nodiscard]] bool is_dispersion_regular() const;
+
+  /// Returns whether the packets wait behind other traffic.
+  [[nodiscard]] bool has_queueing_noise() const {
+    return is_dispersion_regular() && jitter_s > kIdleNoiseSeconds / 2;
+  }
 
   /// Returns the part of the jitter that can occur without a queue.
   [[nodiscard]] double get_link_jitter_s() const;

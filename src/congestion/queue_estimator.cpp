@@ -10,6 +10,10 @@ namespace {
 constexpr double kSampleJitterMargin = 1.9;
 constexpr double kBurstJitterMargin = 3.6;
 
+constexpr double kMeanDelaySeconds = 1;
+constexpr double kSkewHistorySeconds = 3;
+constexpr double kFullBufferTimeFraction = 0.55;
+
 }  // namespace
 
 void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model) {
@@ -18,6 +22,17 @@ void QueueEstimator::add_sample(const PathSample& sample, const PathModel& model
   if (std::isinf(get_base_delay_s())) min_sample_delay_s_ = sample.first_delay_s;
   if (sample.phase != ProbePhase::kPause)
     min_sample_delay_s_ = std::min(min_sample_delay_s_, sample.mean_delay_s);
+
+  if (model.is_in_startup) mean_delay_s_ = sample.mean_delay_s;
+  const double duration_s = std::min(sample.duration_s, kMeanDelaySeconds);
+  mean_delay_s_ = std::lerp(mean_delay_s_, sample.mean_delay_s, duration_s / kMeanDelaySeconds);
+  time_fraction_above_mean_ =
+      std::lerp(time_fraction_above_mean_, sample.mean_delay_s > mean_delay_s_ ? 1.0 : 0.0,
+                duration_s / kSkewHistorySeconds);
+}
+
+bool QueueEstimator::is_buffer_full(const PathModel& model) const {
+  return model.has_queueing_noise() && time_fraction_above_mean_ > kFullBufferTimeFraction;
 }
 
 void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {

@@ -25,6 +25,10 @@ class QueueEstimator {
 
   [[nodiscard]] double get_queue_delay_s(double delay_s) const;
 
+  /// Returns whether the delay stays near an upper limit, with rare drops. The delay of a buffer that has
+  /// room stays near a lower limit instead. This needs no base delay, which a permanent overload hides.
+  [[nodiscard]] bool is_buffer_full(const PathModel& model) const;
+
  private:
   static constexpr size_t kBaselineCount = 8;
 
@@ -46,6 +50,9 @@ class QueueEstimator {
   double max_jitter_s_ = 0;               ///< Since the last baseline.
   double jitter_s_ = 0;
   std::optional<DelayStep> step_;
+
+  double mean_delay_s_ = 0;
+  double time_fraction_above_mean_ = 0.5;
 };
 
 }  // namespace rankcast

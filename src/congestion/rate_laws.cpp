@@ -76,8 +76,9 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
   if (model.congestion_loss > target_loss) growth_ = 0;
   if (model.congestion_loss == 0 && model.is_buffer_deep()) growth_ = INFINITY;
   const double headroom = std::clamp(1 - (loss / target_loss), -1.0, 1.0);
-  const bool has_spare_capacity = model.time_since_overflow_s > to_seconds(kProbePeriod) &&
-                                  (independence == 1 || model.recent_loss < kSupportedLoss / 2);
+  const bool has_spare_capacity =
+      model.time_since_overflow_s > to_seconds(kProbePeriod) &&
+      (independence == 1 || model.recent_loss < kSupportedLoss / 2 || model.has_heavy_random_loss);
   growth_ = std::max(target_loss, growth_ * std::exp2((has_spare_capacity ? 2 : headroom) * window_count));
   if (growth_ >= kMaxLossStep) return growth_ = INFINITY;
   return packet_count_ / duration_s_ * std::max(1 + growth_ - loss + share_step, 1 - (2 * kMaxStep));
@@ -85,8 +86,7 @@ double LossLaw::update_rate(const PathSample& sample, const PathModel& model) {
 
 double LossLaw::update_share_step(double window_count, const PathModel& model) {
   // Without a hint, a flow whose link queues other traffic assumes one other flow.
-  const bool has_other_traffic = model.is_dispersion_regular() && model.jitter_s > kIdleNoiseSeconds / 2;
-  const double pair_error = model.is_link_shared() && has_other_traffic
+  const double pair_error = model.is_link_shared() && model.has_queueing_noise()
                                 ? std::min(1.0, -std::log(2 * model.get_link_share())) / kPairDivisor
                                 : 0;
   const double error = model.hint_pps > 0 ? model.compute_hint_error() : pair_error;

@@ -84,6 +84,7 @@ class ContentionTest : public testing::Test {
   size_t face_count_ = 20;
   LinkParameters bottleneck_ = make_symmetric_link(30, 2ms);
   Duration arrival_span_ = 4s;
+  double min_loss_rate_ = 0;
   double max_loss_rate_ = 0.1;
   std::vector<Duration> sender_clock_offsets_{0ms};
   bool are_senders_neighbors_ = false;
@@ -91,7 +92,7 @@ class ContentionTest : public testing::Test {
 
  private:
   [[nodiscard]] double get_loss_rate(size_t index) const {
-    return max_loss_rate_ * static_cast<double>(index % 5) / 4;
+    return std::lerp(min_loss_rate_, max_loss_rate_, static_cast<double>(index % 5) / 4);
   }
 
   void start_flows() {
@@ -158,6 +159,16 @@ SEEDED_TEST_F(ContentionTest, GroupSharesAQueueThatMarks) {
   const double mark_ratio = expect_sharing(0.001, 0.75).mark_ratio;
   EXPECT_GT(mark_ratio, 0);
   EXPECT_LT(mark_ratio, 0.05);
+}
+
+SEEDED_TEST_F(ContentionTest, GroupWithHeavyRandomLossFillsItsLink) {
+  bottleneck_.downlink.buffer = 50ms;
+  min_loss_rate_ = 0.2;
+  max_loss_rate_ = 0.3;
+  const GroupResult result = run_group();
+  expect_rate(result.utilization, 0.9, 1);
+  expect_rate(result.slowest_ratio, 0.7, 0.7);
+  EXPECT_LT(result.drop_ratio, 0.01);
 }
 
 SEEDED_TEST_F(ContentionTest, SendersWithSynchronizedClocksShareALink) {
