@@ -49,22 +49,50 @@ class FaceSender final : InterestHandler {
       Generation::allocate(kGenerationBytes, PayloadMode::kOmitted);
 };
 
+/// Gives `node` a monotonic clock with a rate error.
+class ScaledClockNode final : public Node {
+ public:
+  /// A `rate_error` of 0.1 makes the clock 10% fast.
+  ScaledClockNode(Node& node, double rate_error) : node_(&node), rate_error_(rate_error) {}
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    node_->handle_datagram(to_node_time(now), path, datagram);
+  }
+
+  TimePoint poll(TimePoint now, DatagramSink& sink) override {
+    const TimePoint node_time = to_node_time(now);
+    const TimePoint deadline = node_->poll(node_time, sink);
+    if (deadline <= node_time) return now;
+    if (deadline == kNoDeadline || rate_error_ == 0) return deadline;
+    return now + from_seconds(to_seconds(deadline - node_time) / (1 + rate_error_)) + 2ns;
+  }
+
+ private:
+  [[nodiscard]] TimePoint to_node_time(TimePoint now) const {
+    return now + from_seconds(rate_error_ * to_seconds(now - kNetworkStartTime));
+  }
+
+  Node* node_;
+  double rate_error_;
+};
+
 /// A real face table that keeps so many Interests open that its sender is never idle.
 class FaceFlow final : FaceListener, SliceHandler {
  public:
   /// Without `shared_sender`, the flow has a sender of its own.
   FaceFlow(Network& network, const LinkParameters& parameters,
            const ControllerFactory& make_controller = make_congestion_controller,
-           const FaceSender* shared_sender = nullptr)
+           const FaceSender* shared_sender = nullptr, double clock_rate_error = 0)
       : sender_host_((shared_sender != nullptr ? *shared_sender : own_sender_.emplace(network)).get_host()),
         receiver_host_(network.add_host()),
         link_(network.add_link(receiver_host_, sender_host_, parameters)),
         receiver_({.random_seed = {2, static_cast<uint8_t>(link_)},
                    .hooks = {.payload_mode = PayloadMode::kOmitted, .make_controller = make_controller}}),
+        receiver_node_(receiver_, clock_rate_error),
         face_id_(receiver_.open_face(network.get_uplink_path(link_))) {
     receiver_.add_listener(*this);
     receiver_.set_slice_handler(*this);
-    network.start_node(receiver_host_, receiver_);
+    network.start_node(receiver_host_, receiver_node_);
   }
 
   [[nodiscard]] LinkId get_link() const { return link_; }
@@ -102,6 +130,7 @@ class FaceFlow final : FaceListener, SliceHandler {
   HostId receiver_host_;
   LinkId link_;
   FaceTable receiver_;
+  ScaledClockNode receiver_node_;
   FaceId face_id_;
   double outstanding_count_ = 0;
 };

@@ -28,8 +28,8 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     return make_symmetric_link(GetParam().rate_mbps, GetParam().rtt_ms * 1ms, loss_rate, mean_burst_packets);
   }
 
-  FaceFlow& add_flow(const LinkParameters& parameters) {
-    return flow_.emplace(network_, parameters, make_congestion_controller, &sender_);
+  FaceFlow& add_flow(const LinkParameters& parameters, double clock_rate_error = 0) {
+    return flow_.emplace(network_, parameters, make_congestion_controller, &sender_, clock_rate_error);
   }
   void start_flow(const LinkParameters& parameters) {
     add_flow(parameters);
@@ -49,6 +49,14 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     EXPECT_GT(utilization, 0.9);
     if (utilization <= kMinUtilizationWithLoss)
       measure_for(2s);  // Every seed must recover in twice the time.
+  }
+
+  void expect_full_link_with_clock_error(double rate_error) {
+    add_flow(make_link(0.03), rate_error);
+    network_.run_for(3s);
+    const FlowMeasurement result = measure_for(15s);
+    EXPECT_GT(result.utilization, 0.97);
+    EXPECT_LT(result.congestion_loss_rate, 0.02);
   }
 
   template <class Competitor>
@@ -240,6 +248,16 @@ SEEDED_TEST_P(LinkBehaviorTest, ClockDriftIsNotAQueue) {
     utilization_sum += measure_flow(network_, flow_->get_link(), 200ms).utilization;
   }
   expect_rate(utilization_sum / 300, 0.97, 1);
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, FillsTheLinkWithAClockOnePercentFast) {
+  expect_full_link_with_clock_error(0.01);
+}
+SEEDED_TEST_P(LinkBehaviorTest, FillsTheLinkWithAClockTenPercentFast) {
+  expect_full_link_with_clock_error(0.1);
+}
+SEEDED_TEST_P(LinkBehaviorTest, FillsTheLinkWithAClockTenPercentSlow) {
+  expect_full_link_with_clock_error(-0.1);
 }
 
 SEEDED_TEST_P(LinkBehaviorTest, RecoversAfterAnOutage) {
