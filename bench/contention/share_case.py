@@ -45,6 +45,26 @@ def set_clock_offset(path: Path, generator: random.Random) -> None:
         file.write(struct.pack("qq", generator.randint(-MAX_CLOCK_OFFSET_NS, MAX_CLOCK_OFFSET_NS), 0))
 
 
+def create_endless_file(content: Content) -> None:
+    """Creates the sparse file of 1 TB that make_curl_command() downloads."""
+    with (content.directory / "endless.bin").open("ab") as file:
+        file.truncate(10**12)
+
+
+def make_curl_command(address: str) -> Command:
+    return ["curl", "-fsS", "--noproxy", "*", "--interface", address, "--output", "/dev/null",
+            f"http://{SERVER_ADDRESS}:8080/endless.bin"]
+
+
+def make_repeated_fetch_command(content: Content, directory: Path, routers: str, address: str) -> Command:
+    """The command ends only if a fetch fails."""
+    output_path = directory / address
+    return ["sh", "-c", 'while "$@"; do rm "$0"; done', output_path,
+            "env", f"XDG_CACHE_HOME={directory}/cache-{address}", content.binary_path,
+            "fetch", CONTENT_NAME, "--quiet", content.trust_option, f"--output={output_path}",
+            f"--via={routers},source={address}"]
+
+
 class ShareRun:
     """Each group has one access link that is no bottleneck, and each of its flows has its own address."""
 
@@ -54,7 +74,7 @@ class ShareRun:
         self._clock_paths: list[Path] = []
 
     def start_servers(self, router_count: int) -> None:
-        """Starts an origin, routers with offset clocks, and nginx with a sparse file of 1 TB."""
+        """Starts an origin, routers with offset clocks, and nginx."""
         content = self._content
         Rankcast(self._topology, content, self._directory, "").start_origin()
         for index in range(router_count):
@@ -65,8 +85,7 @@ class ShareRun:
                  content.binary_path, "router", f"--listen={SERVER_ADDRESS}:{FIRST_ROUTER_PORT + index}",
                  "--peer", ORIGIN_ADDRESSES[0], "--threads=1", content.trust_option,
                  content.network_key_option]))
-        with (content.directory / "endless.bin").open("ab") as file:
-            file.truncate(10**12)
+        create_endless_file(content)
         Curl(self._topology, content, self._directory, "").start_nginx()
         time.sleep(SERVER_START_TIME_S)
 
@@ -85,18 +104,13 @@ class ShareRun:
             return [self._make_fetch_command(group, index, address)
                     for index, address in enumerate(addresses)]
         self._topology.set_link_congestion_control(link_number, group.kind)
-        return [["curl", "-fsS", "--noproxy", "*", "--interface", address, "--output", "/dev/null",
-                 f"http://{SERVER_ADDRESS}:8080/endless.bin"] for address in addresses]
+        return [make_curl_command(address) for address in addresses]
 
     def _make_fetch_command(self, group: FlowGroup, index: int, address: str) -> Command:
         router_count = len(self._clock_paths)
         routers = [f"{SERVER_ADDRESS}:{FIRST_ROUTER_PORT + (index + step) % router_count}"
                    for step in range(router_count if group.kind == "four-routers" else 1)]
-        output_path = self._directory / address
-        return ["sh", "-c", 'while "$@"; do rm "$0"; done', output_path,
-                "env", f"XDG_CACHE_HOME={self._directory}/cache-{address}", self._content.binary_path,
-                "fetch", CONTENT_NAME, "--quiet", self._content.trust_option, f"--output={output_path}",
-                f"--via={','.join(routers)},source={address}"]
+        return make_repeated_fetch_command(self._content, self._directory, ",".join(routers), address)
 
 
 @dataclasses.dataclass(frozen=True)

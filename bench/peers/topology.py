@@ -29,6 +29,15 @@ class Link:
     mean_burst_packets: float = 1
     queue: str = "fifo"
     udp: str = "allowed"
+    jitter_ms: float = 0
+    policer_mbps: float = 0
+    rate_multipliers: tuple[float, ...] = (1,)
+    rate_interval_ms: float = 1000
+
+    def list_options(self) -> list[str]:
+        """Returns the options of tun_link_benchmark."""
+        values = {**dataclasses.asdict(self), "rate_multipliers": ",".join(map(str, self.rate_multipliers))}
+        return [f"--{key.replace('_', '-')}={value}" for key, value in values.items()]
 
 
 def get_client_address(link_number: int) -> str:
@@ -95,10 +104,9 @@ class Topology:
     def _start_link(self, number: int, link: Link, seed: int, device: str, upstream: Namespace,
                     downstream: Namespace) -> None:
         """Creates `device` in both namespaces."""
-        options = [f"--{key.replace('_', '-')}={value}" for key, value in dataclasses.asdict(link).items()]
         self._links[number] = upstream.start_process(
             [BUILD_DIRECTORY / "bench/bin/tun_link_benchmark", upstream.name, downstream.name, device,
-             *options, f"--seed={seed * 10 + number}"])
+             *link.list_options(), f"--seed={seed * 10 + number}"])
         read_line(self._links[number])
 
     def add_link(self, number: int, link: Link, seed: int) -> None:
@@ -117,6 +125,10 @@ class Topology:
         for number in self._links:
             self.server.run_ip_commands(
                 f"route replace 198.18.{number}.0/24 dev link{number} congctl lock {algorithm}")
+
+    def set_address_congestion_control(self, address: str, algorithm: str) -> None:
+        """Applies to the connections to one of the client's addresses on link 1."""
+        self.server.run_ip_commands(f"route replace {address}/32 dev link1 congctl lock {algorithm}")
 
     def block_link(self, number: int) -> None:
         self._links[number].send_signal(signal.SIGUSR1)

@@ -35,6 +35,10 @@ struct LinkArguments {
   double mean_burst_packets = 1;
   std::string queue_name = "fifo";
   std::string udp = "allowed";
+  double jitter_ms = 0;
+  double policer_mbps = 0;
+  std::vector<double> rate_multipliers;
+  double rate_interval_ms = 1000;
   uint64_t seed = 1;
 };
 
@@ -66,6 +70,7 @@ class PacketForwarder {
       if (write(output_, packet.datagram.data(), packet.datagram.size()) < 0) continue;
       ++packet_count_;
       if (now - packet.time > kMaxLag) ++late_packet_count_;
+      queue_delays_.add_sample(packet.queue_delay);
       bytes_by_destination_[load_big_endian(&packet.datagram[kIpv4DestinationOffset], sizeof(uint32_t))] +=
           packet.ip_size_bytes;
     }
@@ -75,7 +80,10 @@ class PacketForwarder {
 
   void block_packets() { is_blocked_ = true; }
   void block_udp() { is_udp_blocked_ = true; }
-  void reset_byte_counts() { bytes_by_destination_.clear(); }
+  void reset_byte_counts() {
+    bytes_by_destination_.clear();
+    queue_delays_ = {};
+  }
 
   [[nodiscard]] nlohmann::json get_counters() const {
     nlohmann::json bytes = nlohmann::json::object();
@@ -84,6 +92,7 @@ class PacketForwarder {
     return {{"packets", packet_count_},
             {"late_packets", late_packet_count_},
             {"queue_drops", link_.get_load().packets_dropped},
+            {"queue_delay_p95_ms", 1e3 * to_seconds(queue_delays_.get_quantile(0.95))},
             {"bytes", bytes}};
   }
 
@@ -93,6 +102,7 @@ class PacketForwarder {
   QueuedLink link_;
   std::deque<LinkPacket> in_flight_;
   std::map<uint32_t, uint64_t> bytes_by_destination_;
+  DelayHistogram queue_delays_;
   uint64_t packet_count_ = 0;
   uint64_t late_packet_count_ = 0;
   bool is_blocked_ = false;
@@ -126,7 +136,11 @@ void run_link(const LinkArguments& arguments) {
   parameters.buffer = from_seconds(arguments.buffer_ms / 1000);
   parameters.queue =
       static_cast<QueueKind>(std::ranges::find(kQueueNames, arguments.queue_name) - kQueueNames.begin());
-  std::array forwarders{PacketForwarder(server.get(), client.get(), parameters, 2 * arguments.seed),
+  parameters.jitter = from_seconds(arguments.jitter_ms / 1000);
+  DirectionParameters downlink = parameters;
+  if (arguments.policer_mbps > 0) downlink.policer_rate_bps = 1e6 * arguments.policer_mbps;
+  downlink.rate_cycle = {arguments.rate_multipliers, from_seconds(arguments.rate_interval_ms / 1000)};
+  std::array forwarders{PacketForwarder(server.get(), client.get(), downlink, 2 * arguments.seed),
                         PacketForwarder(client.get(), server.get(), parameters, (2 * arguments.seed) + 1)};
   if (arguments.udp == "blocked") std::ranges::for_each(forwarders, &PacketForwarder::block_udp);
   std::array<pollfd, 3> events{
@@ -160,6 +174,13 @@ int main(int argc, char** argv) {
   app.add_option("--mean-burst-packets", arguments.mean_burst_packets)->check(CLI::PositiveNumber);
   app.add_option("--queue", arguments.queue_name)->check(CLI::IsMember({"fifo", "codel", "pie"}));
   app.add_option("--udp", arguments.udp)->check(CLI::IsMember({"allowed", "blocked"}));
+  app.add_option("--jitter-ms", arguments.jitter_ms)->check(CLI::NonNegativeNumber);
+  app.add_option("--policer-mbps", arguments.policer_mbps, "Of the downlink; 0 is none")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--rate-multipliers", arguments.rate_multipliers, "Of the downlink, in a cycle")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber);
+  app.add_option("--rate-interval-ms", arguments.rate_interval_ms)->check(CLI::PositiveNumber);
   app.add_option("--seed", arguments.seed);
   CLI11_PARSE(app, argc, argv);
   try {
