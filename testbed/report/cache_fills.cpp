@@ -40,7 +40,8 @@ CacheFills::CacheFills(const Scenario& scenario, std::span<const Duration> publi
     const std::vector<size_t>& warm_indices = scenario.contents[content_index].warm_host_indices;
     for (; fill.router_index < scenario.hosts.size(); ++fill.router_index) {
       const ScenarioHost& host = scenario.hosts[fill.router_index];
-      if (host.role != HostRole::kRouter || host.cache_bytes < size_bytes) continue;
+      if (host.role != HostRole::kRouter || std::max(host.cache_bytes, host.disk_cache_bytes) < size_bytes)
+        continue;
       fill.missing_bits = std::ranges::count(warm_indices, fill.router_index) > 0 ? 0 : fill.size_bits;
       fills_.push_back(fill);
     }

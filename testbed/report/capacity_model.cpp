@@ -16,10 +16,11 @@ constexpr int kHorizonFactor = 10;
 
 Capacity get_capacity(const DirectionParameters& direction, Duration time, double rate_factor,
                       PrivateLinkShare share = PrivateLinkShare::kAll) {
-  const size_t flow_count = 1 + (share == PrivateLinkShare::kFair ? direction.tcp_flows.count : 0);
+  const size_t flow_count =
+      1 + (share == PrivateLinkShare::kFair ? direction.tcp_flows.get_active_count(time) : 0);
   const double rate_bps = rate_factor > 0 ? direction.get_capacity_bps(time, rate_factor) : 0;
   return {std::clamp(rate_bps / static_cast<double>(flow_count), 0.0, kMaxCapacityBps),
-          direction.rate_cycle.get_next_change(time)};
+          std::min(direction.rate_cycle.get_next_change(time), direction.tcp_flows.get_next_change(time))};
 }
 
 /// One interface of a client.
@@ -33,24 +34,40 @@ struct AccessPath {
 /// Maximum flows through the origins and routers, while none of their links changes.
 class CapacityModel::Backbone {
  public:
-  Backbone(const Scenario& scenario, const FaultState& faults, const CacheFills* cache_fills, Duration time,
-           PrivateLinkShare share)
-      : scenario_(&scenario),
-        faults_(&faults),
-        cache_fills_(cache_fills),
-        version_(faults.get_backbone_version()),
-        network_(faults.get_node_count()) {
-    for (size_t node_index = 0; node_index < faults.get_node_count(); ++node_index) {
-      for (const size_t link_index : scenario.hosts[node_index].link_indices) {
-        const ScenarioLink& link = scenario.links[link_index];
+  Backbone(const CapacityModel& capacities, Duration time)
+      : scenario_(capacities.scenario_),
+        faults_(&capacities.faults_),
+        cache_fills_(capacities.cache_fills_.get()),
+        version_(faults_->get_backbone_version()),
+        network_(faults_->get_node_count()) {
+    std::map<size_t, std::vector<size_t>> egress_users;  // The links that cross each egress link.
+    for (size_t node_index = 0; node_index < faults_->get_node_count(); ++node_index) {
+      for (const size_t link_index : scenario_->hosts[node_index].link_indices) {
+        const ScenarioLink& link = scenario_->links[link_index];
         if (link.downstream_host_index != node_index) break;
-        if (!faults.is_link_usable(link_index)) continue;
-        const double factor = faults.get_link_rate_factor(link_index);
-        add_direction(link.upstream_host_index, node_index,
-                      get_capacity(link.parameters.downlink, time, factor, share));
+        if (!faults_->is_link_usable(link_index)) continue;
+        if (link.egress_link_index) {
+          egress_users[*link.egress_link_index].push_back(link_index);
+        } else {
+          add_downlink(link_index, link.upstream_host_index, time, capacities.share_, kMaxCapacityBps);
+        }
         add_direction(node_index, link.upstream_host_index,
-                      get_capacity(link.parameters.uplink, time, factor));
+                      get_capacity(link.parameters.uplink, time, faults_->get_link_rate_factor(link_index)));
       }
+    }
+    for (const auto& [egress_index, link_indices] : egress_users) {
+      const SharedLink& egress = scenario_->shared_links[egress_index];
+      const Capacity capacity =
+          get_capacity(egress.parameters.downlink, time, faults_->get_shared_link_rate_factor(egress_index),
+                       capacities.share_);
+      next_change_ = std::min(next_change_, capacity.end_time);
+      const size_t vertex_index = network_.add_vertex();
+      network_.add_arc(egress.router_index, vertex_index, capacity.rate_bps);
+      // In a crowd, each neighbor needs its own copy.
+      const size_t copy_count = capacities.share_ == PrivateLinkShare::kFair ? link_indices.size() : 1;
+      for (const size_t link_index : link_indices)
+        add_downlink(link_index, vertex_index, time, capacities.share_,
+                     capacity.rate_bps / static_cast<double>(copy_count));
     }
   }
 
@@ -114,6 +131,16 @@ class CapacityModel::Backbone {
     return flow_bps;
   }
 
+  void add_downlink(size_t link_index, size_t tail_index, Duration time, PrivateLinkShare share,
+                    double max_rate_bps) {
+    const ScenarioLink& link = scenario_->links[link_index];
+    Capacity capacity =
+        get_capacity(link.parameters.downlink, time, faults_->get_link_rate_factor(link_index), share);
+    capacity.rate_bps = std::min(capacity.rate_bps, max_rate_bps * (1 - link.parameters.downlink.loss_rate)) *
+                        faults_->get_downlink_delivery_ratio(link_index);
+    add_direction(tail_index, link.downstream_host_index, capacity);
+  }
+
   void add_direction(size_t tail_index, size_t head_index, const Capacity& capacity) {
     if (scenario_->hosts[head_index].role != HostRole::kRouter) return;
     network_.add_arc(tail_index, head_index, capacity.rate_bps);
@@ -163,7 +190,8 @@ CapacityModel::CapacityModel(const Scenario& scenario, const RunRecord& record, 
       share_(share),
       faults_(scenario),
       events_(list_fault_events(scenario, record)),
-      publish_times_(scenario.objects.size()) {
+      publish_times_(scenario.objects.size()),
+      egress_delivery_ratios_(scenario.shared_links.size(), 1) {
   for (size_t index = 0; index < scenario.objects.size(); ++index) {
     if (scenario.contents[scenario.objects[index].content_index].timed_publish)
       publish_times_[index] = Duration::max();
@@ -181,8 +209,7 @@ void CapacityModel::sweep_timeline(const std::function<bool(Duration)>& advance_
   Duration time{};
   const auto sweep_to = [&](Duration end_time) {
     while (time < end_time) {
-      if (!backbone_ || !backbone_->is_valid_at(time))
-        backbone_ = std::make_unique<Backbone>(*scenario_, faults_, cache_fills_.get(), time, share_);
+      if (!backbone_ || !backbone_->is_valid_at(time)) backbone_ = std::make_unique<Backbone>(*this, time);
       time = std::min(end_time, backbone_->get_next_change());
       if (cache_fills_) time = std::min(time, cache_fills_->start_interval(*this));
       if (!advance_to(time)) return false;
@@ -193,6 +220,7 @@ void CapacityModel::sweep_timeline(const std::function<bool(Duration)>& advance_
   for (const FaultEvent& event : events_) {
     if (!sweep_to(event.time)) return;
     faults_.apply_event(event);
+    if (scenario_->faults[event.fault_index].action == FaultAction::kAddLoss) update_egress_delivery_ratios();
     if (cache_fills_) cache_fills_->clear_crashed_caches(faults_);
   }
   sweep_to(time + kHorizonFactor * scenario_->run.timeout);
@@ -205,8 +233,22 @@ Capacity CapacityModel::get_access_capacity(size_t link_index, Duration time) co
 
 Capacity CapacityModel::get_shared_capacity(std::optional<size_t> shared_link_index, Duration time) const {
   if (!shared_link_index) return {.rate_bps = kMaxCapacityBps};
-  return get_capacity(scenario_->shared_links[*shared_link_index].parameters.downlink, time,
-                      faults_.get_shared_link_rate_factor(*shared_link_index));
+  Capacity capacity = get_capacity(scenario_->shared_links[*shared_link_index].parameters.downlink, time,
+                                   faults_.get_shared_link_rate_factor(*shared_link_index));
+  capacity.rate_bps *= get_egress_delivery_ratio(shared_link_index);
+  return capacity;
+}
+
+void CapacityModel::update_egress_delivery_ratios() {
+  std::map<size_t, double> ratios;
+  for (size_t index = 0; index < scenario_->links.size(); ++index) {
+    const ScenarioLink& link = scenario_->links[index];
+    if (!link.egress_link_index || scenario_->hosts[link.downstream_host_index].role != HostRole::kClient)
+      continue;
+    double& ratio = ratios[*link.egress_link_index];
+    ratio = std::max(ratio, faults_.get_downlink_delivery_ratio(index));
+  }
+  for (const auto& [index, ratio] : ratios) egress_delivery_ratios_[index] = ratio;
 }
 
 double CapacityModel::compute_node_flow_bps(size_t content_index, size_t node_index) {
@@ -224,14 +266,17 @@ Capacity CapacityModel::compute_client_flow(const ScenarioHost& client, Duration
   std::vector<AccessPath> paths;
   for (const size_t primary_index : client.link_indices) {
     AccessPath path;
+    double delivery_ratio = 0;
     for (const size_t link_index : scenario_->list_interface_links(primary_index)) {
       if (!faults_.is_link_usable(link_index)) continue;
       const ScenarioLink& link = scenario_->links[link_index];
+      delivery_ratio = std::max(delivery_ratio, faults_.get_downlink_delivery_ratio(link_index));
       path.egress_arcs.push_back(
           {link.upstream_host_index, use_capacity(get_shared_capacity(link.egress_link_index, time))});
     }
     if (path.egress_arcs.empty()) continue;
     path.capacity_bps =
+        delivery_ratio *
         std::min(use_capacity(get_access_capacity(primary_index, time)),
                  use_capacity(get_shared_capacity(scenario_->links[primary_index].shared_link_index, time)));
     paths.push_back(std::move(path));

@@ -19,7 +19,8 @@ struct Capacity {
 /// Returns all fault events in time order, including those that the publishes of `record` triggered.
 std::vector<FaultEvent> list_fault_events(const Scenario& scenario, const RunRecord& record);
 
-/// What a client gets of an access link or a link between nodes that has TCP flows.
+/// What a client gets of an access link or a link between nodes that has TCP flows, and a node of an
+/// egress link that it shares with other nodes.
 enum class PrivateLinkShare : uint8_t { kAll, kFair };
 
 /// kFilled: a router that holds a whole content is a source of it, like an origin.
@@ -46,6 +47,12 @@ class CapacityModel {
   [[nodiscard]] Capacity get_access_capacity(size_t link_index, Duration time) const;
   [[nodiscard]] Capacity get_shared_capacity(std::optional<size_t> shared_link_index, Duration time) const;
 
+  /// Returns what the add_loss faults deliver to the best client of an egress link. Its capacity includes
+  /// that.
+  [[nodiscard]] double get_egress_delivery_ratio(std::optional<size_t> shared_link_index) const {
+    return shared_link_index ? egress_delivery_ratios_[*shared_link_index] : 1;
+  }
+
   /// Returns the maximum flow from the origins of the client's object, without other clients.
   Capacity compute_client_flow(const ScenarioHost& client, Duration time);
 
@@ -55,12 +62,15 @@ class CapacityModel {
  private:
   class Backbone;
 
+  void update_egress_delivery_ratios();
+
   const Scenario* scenario_;
   PrivateLinkShare share_;
   FaultState faults_;
   std::vector<FaultEvent> events_;
-  std::vector<Duration> publish_times_;      ///< By object.
-  std::unique_ptr<CacheFills> cache_fills_;  ///< Null with RouterCaches::kIgnored.
+  std::vector<Duration> publish_times_;         ///< By object.
+  std::vector<double> egress_delivery_ratios_;  ///< By shared link.
+  std::unique_ptr<CacheFills> cache_fills_;     ///< Null with RouterCaches::kIgnored.
   std::unique_ptr<Backbone> backbone_;
 };
 

@@ -107,8 +107,9 @@ void FairRates::add_egress_tcp_flows() {
 }
 
 std::optional<std::pair<size_t, double>> FairRates::add_tcp_flows(size_t shared_link_index) {
-  const size_t count =
-      capacities_->get_scenario().shared_links[shared_link_index].parameters.downlink.tcp_flows.count;
+  const size_t count = capacities_->get_scenario()
+                           .shared_links[shared_link_index]
+                           .parameters.downlink.tcp_flows.get_active_count(time_);
   if (count == 0) return std::nullopt;
   return tcp_flows_[shared_link_index] = {solver_.add_flow(get_capacity_bps(shared_link_index)),
                                           static_cast<double>(count)};

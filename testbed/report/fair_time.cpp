@@ -28,7 +28,7 @@ class InterfaceFairness final : public SharingPolicy {
     const double capacity_bps = capacities_->get_shared_capacity(link_index, time_).rate_bps;
     if (capacity_bps <= 0) return;
     const double rate_bps =
-        capacity_bps /
+        capacity_bps / capacities_->get_egress_delivery_ratio(link_index) /
         (1 - capacities_->get_scenario().shared_links[link_index].parameters.downlink.loss_rate);
     std::vector<SaturatedPeriod>& periods = schedule_->saturated_periods[link_index];
     if (periods.empty() || periods.back().end_time != time_ || periods.back().rate_bps != rate_bps)

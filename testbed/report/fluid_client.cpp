@@ -82,29 +82,34 @@ void FluidClient::receive_bits(Duration start_time, Duration end_time) {
   }
 }
 
-std::optional<EgressSet> FluidClient::find_egress_set(size_t link_index, Duration time) const {
+FluidClient::UsableRouters FluidClient::find_usable_routers(size_t link_index, Duration time) const {
   const Scenario& scenario = capacities_->get_scenario();
   const size_t content_index = scenario.objects[host_->fetch.object_index].content_index;
   const bool has_all_ports = scope_ == FluidScope::kAllPorts;
-  bool has_router = false;
+  bool has_unlimited_router = false;
   bool has_near_router = false;
-  EgressSet egress_set;
+  UsableRouters routers;
   for (const size_t index : scenario.list_interface_links(link_index)) {
     const ScenarioLink& link = scenario.links[index];
     // The links to remote routers come last.
     if (link.remote_rtt && has_near_router && !has_all_ports) break;
-    if (!capacities_->get_faults().is_link_usable(index) ||
+    const double delivery_ratio = capacities_->get_faults().get_downlink_delivery_ratio(index);
+    if (!capacities_->get_faults().is_link_usable(index) || delivery_ratio <= 0 ||
         capacities_->get_shared_capacity(link.egress_link_index, time).rate_bps <= 0 ||
         (has_all_ports && capacities_->compute_node_flow_bps(content_index, link.upstream_host_index) <= 0)) {
       continue;
     }
-    if (has_all_ports && !link.egress_link_index) return EgressSet{};
-    has_router = true;
     has_near_router = !link.remote_rtt;
-    if (link.egress_link_index) egress_set.push_back(*link.egress_link_index);
+    routers.delivery_ratio = std::max(routers.delivery_ratio, delivery_ratio);
+    routers.egress_delivery_ratio =
+        std::max(routers.egress_delivery_ratio,
+                 delivery_ratio / capacities_->get_egress_delivery_ratio(link.egress_link_index));
+    has_unlimited_router = has_unlimited_router || !link.egress_link_index;
+    if (link.egress_link_index) routers.egress_set.push_back(*link.egress_link_index);
   }
-  std::ranges::sort(egress_set);
-  return has_router ? std::optional(egress_set) : std::nullopt;
+  if (has_all_ports && has_unlimited_router) routers.egress_set.clear();
+  std::ranges::sort(routers.egress_set);
+  return routers;
 }
 
 InterfaceDemand FluidClient::compute_demand(size_t interface_index, Duration time,
@@ -112,10 +117,10 @@ InterfaceDemand FluidClient::compute_demand(size_t interface_index, Duration tim
   const Scenario& scenario = capacities_->get_scenario();
   const size_t link_index = host_->link_indices[interface_index];
   const ScenarioLink& link = scenario.links[link_index];
-  const std::optional<EgressSet> egress_set = find_egress_set(link_index, time);
-  const double access_bps = capacities_->get_access_capacity(link_index, time).rate_bps;
-  if (!egress_set || access_bps <= 0 ||
-      capacities_->get_shared_capacity(link.shared_link_index, time).rate_bps <= 0)
+  const UsableRouters routers = find_usable_routers(link_index, time);
+  const double access_bps =
+      capacities_->get_access_capacity(link_index, time).rate_bps * routers.delivery_ratio;
+  if (access_bps <= 0 || capacities_->get_shared_capacity(link.shared_link_index, time).rate_bps <= 0)
     return {interface_index};
 
   const double shared_weight = 1 / (1 - link.parameters.downlink.loss_rate);
@@ -125,9 +130,9 @@ InterfaceDemand FluidClient::compute_demand(size_t interface_index, Duration tim
   return {.interface_index = interface_index,
           .max_rate_bps = access_bps,
           .shared_link_index = link.shared_link_index,
-          .egress_set = egress_set->empty() ? nullptr : &*egress_sets.insert(*egress_set).first,
-          .shared_weight = shared_weight,
-          .egress_weight = shared_weight / (1 - shared_loss_rate)};
+          .egress_set = routers.egress_set.empty() ? nullptr : &*egress_sets.insert(routers.egress_set).first,
+          .shared_weight = shared_weight / routers.delivery_ratio,
+          .egress_weight = shared_weight / (1 - shared_loss_rate) / routers.egress_delivery_ratio};
 }
 
 }  // namespace rankcast::testbed

@@ -91,13 +91,18 @@ class FluidClient {
     double rate_bps = 0;
   };
 
+  /// The routers of one interface. The ratios are those of the add_loss faults, on the best path.
+  struct UsableRouters {
+    EgressSet egress_set;              ///< Empty if one of them has no egress link.
+    double delivery_ratio = 0;         ///< 0 if there is none.
+    double egress_delivery_ratio = 0;  ///< Without the loss that the egress link's capacity includes.
+  };
+
   void compute_demands(Duration time, std::set<EgressSet>& egress_sets);
   InterfaceDemand compute_demand(size_t interface_index, Duration time,
                                  std::set<EgressSet>& egress_sets) const;
 
-  /// Returns the egress links of the interface's usable routers, an empty set if one of those has none, and
-  /// nullopt if there is no such router.
-  [[nodiscard]] std::optional<EgressSet> find_egress_set(size_t link_index, Duration time) const;
+  [[nodiscard]] UsableRouters find_usable_routers(size_t link_index, Duration time) const;
 
   CapacityModel* capacities_;
   FluidScope scope_;

@@ -56,7 +56,9 @@ size_t OrderedRates::get_pool_vertex(const EgressSet& egress_set) {
 double OrderedRates::get_capacity_bps(size_t shared_link_index) const {
   const double capacity_bps = capacities_->get_shared_capacity(shared_link_index, time_).rate_bps;
   const auto shares = tcp_shares_->find(shared_link_index);
-  if (shares == tcp_shares_->end()) return capacity_bps;
+  const SharedLink& link = capacities_->get_scenario().shared_links[shared_link_index];
+  if (shares == tcp_shares_->end() || link.parameters.downlink.tcp_flows.get_active_count(time_) == 0)
+    return capacity_bps;
   // A batch of events can start before the first entry.
   auto share = shares->second.upper_bound(time_);
   if (share != shares->second.begin()) --share;

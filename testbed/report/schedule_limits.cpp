@@ -86,10 +86,26 @@ class DeadlineOrder final : public SharingPolicy {
   std::span<const double> deadlines_s_;
 };
 
-}  // namespace
+/// Returns a scenario in which the policer of a router's egress link replaces its `egress_limit_mbps`.
+Scenario convert_egress_limits(Scenario scenario) {
+  for (size_t index = 0; index < scenario.hosts.size(); ++index) {
+    ScenarioHost& host = scenario.hosts[index];
+    if (!host.egress_limit_bps) continue;
+    if (!host.egress_link_index) {
+      host.egress_link_index = scenario.shared_links.size();
+      scenario.shared_links.push_back({.is_egress = true, .router_index = index});
+    }
+    double& rate_bps = scenario.shared_links[*host.egress_link_index].parameters.downlink.policer_rate_bps;
+    rate_bps = std::min(rate_bps, *host.egress_limit_bps);
+  }
+  for (ScenarioLink& link : scenario.links) {
+    if (scenario.hosts[link.downstream_host_index].role == HostRole::kClient)
+      link.egress_link_index = scenario.hosts[link.upstream_host_index].egress_link_index;
+  }
+  return scenario;
+}
 
-ScheduleLimits compute_schedule_limits(const Scenario& scenario, const RunRecord& record,
-                                       double relative_tolerance) {
+ScheduleLimits run_schedules(const Scenario& scenario, const RunRecord& record, double relative_tolerance) {
   const auto run_policy = [&](const auto& make_policy) {
     CapacityModel capacities(scenario, record, PrivateLinkShare::kFair, RouterCaches::kFilled);
     return run_fluid_model(capacities, record, FluidScope::kAllPorts, relative_tolerance,
@@ -116,6 +132,16 @@ ScheduleLimits compute_schedule_limits(const Scenario& scenario, const RunRecord
   }
   if (gain_s < 0) limits.ordered_times_s = limits.pooled_fair_times_s;
   return limits;
+}
+
+}  // namespace
+
+ScheduleLimits compute_schedule_limits(const Scenario& scenario, const RunRecord& record,
+                                       double relative_tolerance) {
+  const auto has_egress_limit = [](const ScenarioHost& host) { return host.egress_limit_bps.has_value(); };
+  return std::ranges::any_of(scenario.hosts, has_egress_limit)
+             ? run_schedules(convert_egress_limits(scenario), record, relative_tolerance)
+             : run_schedules(scenario, record, relative_tolerance);
 }
 
 }  // namespace rankcast::testbed

@@ -40,6 +40,45 @@ TEST(FairTime, CountsEachTcpFlowAsOneClient) {
               match_times({3.5}));
 }
 
+TEST(FairTime, CountsTcpFlowsOnlyWhileTheySend) {
+  // The client gets 25 Mbit in the first second.
+  EXPECT_THAT(FluidScenario().add_clients(1, {"link_class = 'brief100'"}).compute_fair_times(),
+              match_times({1.75}));
+  EXPECT_THAT(
+      FluidScenario{.backbone_class = "brief100"}.add_clients(1, {kFastInterface}).compute_fair_times(),
+      match_times({1.75}));
+  EXPECT_THAT(FluidScenario{.edge_keys = "count = 1, egress_link_class = 'brief100'"}
+                  .add_clients(1, {kFastInterface})
+                  .compute_fair_times(),
+              match_times({1.75}));
+}
+
+TEST(FairTime, CountsTheLossOfAFaultOnce) {
+  const auto compute_times = [](const char* interface, std::string_view group, std::string_view keys) {
+    FluidScenario text{.edge_keys = "count = 2, egress_link_class = 'rate100'"};
+    text.add_clients(1, {interface}).tables +=
+        make_fault("add_loss", group, 0, fmt::format("probability = 0.5\n{}", keys));
+    return text.compute_fair_times();
+  };
+  EXPECT_THAT(compute_times(kSlowInterface, "group0", ""), match_times({20}));
+  EXPECT_THAT(compute_times(kFirstTwoRouters, "edge", "egress = true"), match_times({1}));
+  EXPECT_THAT(compute_times(kFirstTwoRouters, "edge", "egress = true\nindices = [0]"),
+              match_times({100.0 / 150}));
+
+  FluidScenario text{.backbone_class = "rate10"};
+  text.add_clients(1, {kFastInterface}).tables += make_fault("add_loss", "origin", 0, "probability = 0.5");
+  EXPECT_THAT(text.compute_fair_times(), match_times({20}));
+}
+
+TEST(FairTime, DividesAnEgressLinkAmongTheNodesBehindIt) {
+  FluidScenario text{.edge_keys = "count = 4",
+                     .origin_keys = "count = 1, egress_link_class = 'rate100'",
+                     .backbone_keys = "egress = true"};
+  EXPECT_THAT(text.add_clients(1, {kFastInterface}).compute_fair_times(), match_times({4}));
+  const Scenario scenario = text.expand_text();
+  EXPECT_DOUBLE_EQ(compute_ideal_fetches(scenario, make_test_record(scenario))[0].ideal_time_s, 1);
+}
+
 TEST(FairTime, DividesALinkThatSeveralGroupsShare) {
   const std::string keys =
       "\nshared_link_class = 'rate100'\nclients_per_shared_link = 3\nshared_across_groups = true";

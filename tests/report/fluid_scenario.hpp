@@ -12,6 +12,8 @@ namespace rankcast::testbed {
 struct FluidScenario {
   std::string edge_keys = "count = 1, egress_link_class = 'rate100'";
   std::string backbone_class = "rate1000";
+  std::string origin_keys = "count = 1";
+  std::string backbone_keys = "degree = 1";
   std::string tables;
 
   /// Each element of `interfaces` has the keys of one, except `router_group`.
@@ -25,10 +27,11 @@ struct FluidScenario {
   }
 
   [[nodiscard]] Scenario expand_text(uint64_t seed = 1) const {
-    const Result<Scenario> scenario = parse_scenario(fmt::format(R"(
+    const Result<Scenario> scenario =
+        parse_scenario(fmt::format(R"(
 schema_version = 1
-node_groups = [{{name = 'origin', role = 'origin', count = 1}}, {{name = 'edge', role = 'router', {}}}]
-links = [{{downstream = 'edge', upstream = 'origin', link_class = '{}'}}]
+node_groups = [{{name = 'origin', role = 'origin', {}}}, {{name = 'edge', role = 'router', {}}}]
+links = [{{downstream = 'edge', upstream = 'origin', link_class = '{}', {}}}]
 content = [{{name = 'patch', size_bytes = 12_500_000}}]
 [link_classes]
 rate10 = {{downlink_mbps = 10, uplink_mbps = 1, rtt_ms = 1}}
@@ -36,10 +39,11 @@ rate100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1}}
 rate1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1}}
 lossy1000 = {{downlink_mbps = 1000, uplink_mbps = 1, rtt_ms = 1, loss_rate = 0.5}}
 tcp100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1, tcp_flow_count = 3}}
+brief100 = {{downlink_mbps = 100, uplink_mbps = 1, rtt_ms = 1, tcp_flow_count = 3, tcp_on_s = 1}}
 random = {{downlink_mbps = [5, 100], uplink_mbps = 1, rtt_ms = 1, loss_rate = [0.01, 0.3]}}
 {})",
-                                                                 edge_keys, backbone_class, tables),
-                                                     "scenario", seed);
+                                   origin_keys, edge_keys, backbone_class, backbone_keys, tables),
+                       "scenario", seed);
     if (!scenario) throw std::invalid_argument(scenario.error().message);
     return *scenario;
   }

@@ -116,6 +116,16 @@ TEST(ScheduleLimits, LeavesTcpFlowsTheirFairShare) {
   EXPECT_NEAR(sum_times(limits.ordered_times_s), 2.5 + 5, 1e-4);
 }
 
+TEST(ScheduleLimits, TreatsAnEgressLimitAsAPort) {
+  for (const char* keys : {"count = 1, egress_limit_mbps = 50",
+                           "count = 1, egress_limit_mbps = 50, egress_link_class = 'rate100'"}) {
+    const ScheduleLimits limits =
+        compute_limits(FluidScenario{.edge_keys = keys}.add_clients(2, {kFastInterface}));
+    EXPECT_THAT(limits.pooled_fair_times_s, match_times({4, 4}));
+    EXPECT_NEAR(sum_times(limits.ordered_times_s), 2 + 4, 1e-4);
+  }
+}
+
 TEST(ScheduleLimits, OnlyAFullCacheLiftsTheLimitOfTheBackbone) {
   FluidScenario text{.backbone_class = "rate10"};
   text.add_clients(1, {kFastInterface})
@@ -126,6 +136,8 @@ TEST(ScheduleLimits, OnlyAFullCacheLiftsTheLimitOfTheBackbone) {
   FluidScenario small_cache = text;
   small_cache.edge_keys += ", cache_mib = 1";
   EXPECT_THAT(compute_limits(small_cache).pooled_fair_times_s, match_times({10, 10, 10}));
+  small_cache.edge_keys += ", disk_cache_mib = 100";
+  EXPECT_THAT(compute_limits(small_cache).pooled_fair_times_s, match_times({10, 5.5, 1}));
 
   text.tables += make_fault("crash", "edge", 19 * kUnitS, fmt::format("duration_s = {}", kUnitS));
   EXPECT_THAT(compute_limits(text).ordered_times_s, match_times({10, 5.5, 10}));
