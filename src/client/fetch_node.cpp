@@ -137,6 +137,10 @@ const std::shared_ptr<const Manifest>& FetchNode::get_manifest() const { return 
 
 FetchProgress FetchNode::get_progress() const { return job_->get_progress(); }
 
+FaceService FetchNode::get_service() const {
+  return get_result() ? FaceService{} : connection_->get_paths().get_service();
+}
+
 Resolution FetchNode::get_resolution() const { return job_->get_resolution(); }
 
 std::optional<ContentReference> FetchNode::find_withdrawn_reference() const {

@@ -73,6 +73,9 @@ class FetchNode final : public Node {
   /// progress.
   [[nodiscard]] const std::shared_ptr<const Manifest>& get_manifest() const;
   [[nodiscard]] FetchProgress get_progress() const;
+
+  /// See PathSet::get_service(). A fetch that has ended has no turn.
+  [[nodiscard]] FaceService get_service() const;
   [[nodiscard]] Resolution get_resolution() const;
 
   /// Returns the name, or the target of the channel, if a trusted record has withdrawn it.

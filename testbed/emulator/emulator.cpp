@@ -86,6 +86,14 @@ void Emulator::finish_process_fetch(size_t host_index, TimePoint end_time, Outco
   });
 }
 
+bool Emulator::finish_shard() {
+  std::optional<ShardCompletion>& completion = workers_.front().get_completion();
+  if (!completion) return true;
+  if (!std::exchange(is_shard_finished_, true))
+    workers_.front().get_reactor().post_task(std::bind_front(&ShardCompletion::finish_shard, &*completion));
+  return completion->is_run_finished();
+}
+
 size_t Emulator::get_finished_count() const {
   size_t count = 0;
   for (const Worker& worker : workers_) count += worker.get_progress().finished_count;

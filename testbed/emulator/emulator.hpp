@@ -42,6 +42,10 @@ class Emulator {
   void finish_process_fetch(size_t host_index, TimePoint end_time, Outcome outcome,
                             const std::string& error_message, const FetchCounters& counters);
 
+  /// Call it repeatedly once the local fetches and publishes have ended. Returns whether those of all shards
+  /// have.
+  bool finish_shard();
+
   [[nodiscard]] size_t get_finished_count() const;
   [[nodiscard]] uint64_t get_received_bytes() const;
 
@@ -67,6 +71,7 @@ class Emulator {
   std::map<size_t, RouterGateway> gateways_;  ///< By host index.
   std::vector<std::vector<SocketAddress>> link_addresses_;
   std::vector<std::vector<SocketAddress>> publisher_addresses_;
+  bool is_shard_finished_ = false;
   std::stop_source stop_source_;
   std::vector<std::future<void>> threads_;
 };

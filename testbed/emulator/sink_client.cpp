@@ -79,7 +79,8 @@ void SinkClient::report_counters(TimePoint now) {
                                    .slices_received = counters.slices_received,
                                    .slices_non_innovative = counters.slices_non_innovative,
                                    .interests_sent = counters.interests_sent,
-                                   .interests_retried = counters.interests_retried});
+                                   .interests_retried = counters.interests_retried,
+                                   .is_queued = process_->node.get_service().is_waiting()});
 }
 
 MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
@@ -174,6 +175,7 @@ void SinkClient::poll_process(TimePoint now) {
   }
   if (state_.is_cancelled) node.cancel_fetch();
   poll_time_ = poll_node(now);
+  if (node.get_manifest()) options_.meter->mark_resolved(context_->get_time_s(now));
   send_outgoing_burst();
   if (const std::optional<Result<>>& result = node.get_result()) finish_fetch(now, *result);
 }

@@ -104,6 +104,7 @@ void Tunnel::receive_frame(TimePoint receive_time, ByteSpan bytes) {
 
 void Tunnel::send_frame(size_t remote_shard_index) {
   Bytes& frame = shards_[remote_shard_index].frame;
+  reactor_->get_counters().tunnel_bytes += frame.size();
   reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame,
                           EcnCodepoint::kNotEct);
   frame.clear();

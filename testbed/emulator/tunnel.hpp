@@ -1,9 +1,10 @@
-// Carries the datagrams of the links between shards, many per UDP datagram. It carries nothing else.
+// Carries the datagrams of the links between shards, many per UDP datagram.
 //
 // Format: version (1 byte), run ID (8), sender's shard index (2), number of datagrams that the sender has
 // sent to this shard before (8). Then, per datagram: link index (varint), ECN codepoint (1), size (varint),
 // bytes. The index after the last link carries the packets between hops, and the indices after that
-// carry the datagrams for the public address of each host.
+// carry the datagrams for the public address of each host. The next one carries the index of a shard
+// that has finished.
 #pragma once
 
 #include <unordered_map>

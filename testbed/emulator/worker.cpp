@@ -37,7 +37,11 @@ Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<W
                                .deliver_packet =
                                    [this](const LinkPacket& packet) {
                                      links_.at(packet.flow_id / 2)->receive_routed_packet(packet);
-                                   }}) {}
+                                   }}) {
+  if (tunnel_ && thread_index == 0)
+    completion_.emplace(context_.reactor, *tunnel_, options.tunnel,
+                        scenario_->links.size() + 1 + scenario_->hosts.size());
+}
 
 void Worker::post_packets(std::vector<LinkPacket> packets) {
   context_.reactor.post_task([this, packets = std::move(packets)](TimePoint /*now*/) mutable {
@@ -100,8 +104,8 @@ SocketAddress Worker::add_publisher_link(size_t origin_index) {
 void Worker::add_client(size_t host_index) {
   const ScenarioHost& host = scenario_->hosts[host_index];
   Client& client = clients_.try_emplace(host_index, context_.series).first->second;
-  client.record.client_index = host_index;
-  client.record.interfaces.resize(host.link_indices.size());
+  client.meter.plan_fetch(*scenario_, host_index);
+  client.record.shard_index = options_->tunnel.shard_index;
   if (host.fetch.output == OutputKind::kHashSink) {
     client.sink = std::make_unique<SinkClient>(
         context_,
@@ -285,7 +289,7 @@ void Worker::count_link_traffic(double time_s, LinkDirection link_direction, con
     context_.series.add_value(Series::kOriginBytesSent, time_s,
                               static_cast<double>(traffic.bytes_sent[index]));
   if (scenario_->hosts[receiver_index].role == HostRole::kClient) {
-    add_client_traffic(scenario_->links[link_direction.link_index], traffic.bytes_sent[index],
+    add_client_traffic(*scenario_, link_direction.link_index, traffic.bytes_sent[index],
                        traffic.bytes_delivered[index], clients_.at(receiver_index).record);
   }
 }

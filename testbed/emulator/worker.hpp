@@ -7,6 +7,7 @@
 #include "testbed/emulator/hop_forwarder.hpp"
 #include "testbed/emulator/remote_link.hpp"
 #include "testbed/emulator/router_gateway.hpp"
+#include "testbed/emulator/shard_completion.hpp"
 #include "testbed/emulator/sink_client.hpp"
 
 namespace rankcast::testbed {
@@ -41,6 +42,9 @@ class Worker {
 
   [[nodiscard]] Reactor& get_reactor() { return context_.reactor; }
   [[nodiscard]] const WorkerProgress& get_progress() const { return progress_; }
+
+  /// Only the first thread of a shard has a value.
+  [[nodiscard]] std::optional<ShardCompletion>& get_completion() { return completion_; }
 
   /// Adds a link whose downstream host is a local process. Returns the address that the process sends to.
   SocketAddress add_process_link(size_t link_index);
@@ -97,6 +101,7 @@ class Worker {
   WorkerContext context_;
   std::unique_ptr<Tunnel> tunnel_;
   HopForwarder hops_;
+  std::optional<ShardCompletion> completion_;
   std::deque<ProcessLink> process_links_;
   std::unordered_map<size_t, Client> clients_;
   std::unordered_map<size_t, EmulatedLink*> links_;

@@ -2,12 +2,12 @@
 
 #include <sched.h>
 
-#include <fstream>
 #include <iostream>
 
 #include "content/trust_store.hpp"
 #include "io/system.hpp"
 #include "testbed/harness/cache_warming.hpp"
+#include "testbed/harness/cpu_sampler.hpp"
 #include "testbed/harness/disk_faults.hpp"
 #include "testbed/harness/file_clients.hpp"
 #include "testbed/harness/node_processes.hpp"
@@ -33,17 +33,6 @@ constexpr size_t kDescriptorsPerLink = 6;
 constexpr size_t kOtherDescriptorCount = 1024;
 
 double get_process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-/// Returns the CPU time that the hypervisor has withheld from all cores since the boot.
-double read_steal_time_s() {
-  constexpr int kStealColumnIndex = 8;
-  std::ifstream statistics("/proc/stat");
-  std::string column;
-  for (int index = 0; index < kStealColumnIndex; ++index) statistics >> column;
-  double tick_count = 0;
-  statistics >> tick_count;
-  return tick_count / static_cast<double>(::sysconf(_SC_CLK_TCK));
-}
 
 EmulatorOptions make_emulator_options(const RunContext& context) {
   const RunOptions& options = context.get_options();
@@ -92,12 +81,12 @@ class Harness {
   RunRecord execute_run() && {
     set_up();
     const double initial_cpu_s = get_process_cpu_s();
-    const double initial_steal_s = read_steal_time_s();
-    run_timeline();
+    std::vector<CpuTimes> cpu_times = run_timeline();
     emulator_.stop_measurement();
     nodes_.stop_measurement();
     const double cpu_s = get_process_cpu_s() - initial_cpu_s;
-    const double steal_s = read_steal_time_s() - initial_steal_s;
+    double steal_s = 0;
+    for (const CpuTimes& times : cpu_times) steal_s += times[static_cast<size_t>(CpuState::kSteal)];
     collect_records();
     if (steal_s > 0 && !list_invalid_reasons(record_.emulators.front()).empty())
       record_.notes.push_back(
@@ -106,6 +95,7 @@ class Harness {
     record_.emulators.front().steal_s = steal_s;
     record_.emulators.front().core_count = count_available_cores();
     record_.emulators.front().convergence_s = convergence_s_;
+    record_.emulators.front().cpu_times = std::move(cpu_times);
     return std::move(record_);
   }
 
@@ -209,15 +199,15 @@ class Harness {
     while (get_current_time() < end_time) wait_for_events(kPollInterval);
   }
 
-  /// A shard cannot know whether other shards still need its nodes, so it runs until timeout_s.
-  [[nodiscard]] bool is_finished() const {
-    return !context_.get_options().shard && emulator_.get_finished_count() == arrival_times_.size() &&
-           publications_.is_finished(Duration::max());
+  bool finish_shard() {
+    return emulator_.get_finished_count() == arrival_times_.size() &&
+           publications_.is_finished(Duration::max()) && emulator_.finish_shard();
   }
 
-  void run_timeline() {
+  std::vector<CpuTimes> run_timeline() {
+    CpuSampler cpu_sampler;
     ProgressPrinter printer;
-    for (Duration time{}; time < scenario_->run.timeout && !is_finished();
+    for (Duration time{}; time < scenario_->run.timeout && !finish_shard();
          time = get_current_time() - time_zero_) {
       apply_due_events(time);
       for (const size_t content_index : publications_.poll_publishes(time))
@@ -229,8 +219,10 @@ class Harness {
           std::ranges::upper_bound(arrival_times_, get_current_time() - time_zero_) - arrival_times_.begin());
       printer.print_progress({to_seconds(time), arrival_times_.size(), arrived_count - finished_count,
                               finished_count, emulator_.get_received_bytes()});
+      cpu_sampler.poll_sampler(time);
       wait_for_events(kPollInterval);
     }
+    return cpu_sampler.finish_samples();
   }
 
   void add_events(const std::vector<FaultEvent>& events) {

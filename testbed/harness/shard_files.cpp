@@ -9,7 +9,7 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr int kShardReportVersion = 2;
+constexpr int kShardReportVersion = 3;
 constexpr double kResidualDelayS = 10;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 
@@ -30,6 +30,14 @@ Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
   if (expected_index < run.shard_count)
     return make_error(kInvalid, "the report of shard {} of {} is missing", expected_index, run.shard_count);
   return {};
+}
+
+bool has_valid_activity(const ClientRecord& client, const Scenario& scenario) {
+  return client.activity.interval_s > 0 &&
+         std::ranges::all_of(std::views::keys(client.link_bytes), [&](size_t index) {
+           return index < scenario.links.size() &&
+                  scenario.links[index].downstream_host_index == client.client_index;
+         });
 }
 
 /// Returns whether the record has each host and shared link of the scenario once, in order.
@@ -53,12 +61,13 @@ bool matches_scenario(const RunRecord& record, const Scenario& scenario) {
     if (client.client_index != index++ || host.role != HostRole::kClient ||
         client.interfaces.size() != host.link_indices.size())
       return false;
-    if (client.end_s < 0 || client.end_s > record.end_s) return false;
+    if (client.end_s < 0 || client.end_s > record.end_s || !has_valid_activity(client, scenario))
+      return false;
   }
   return record.end_s <= 2 * to_seconds(scenario.run.timeout) + kResidualDelayS;
 }
 
-/// A shard does not know when the last fetch of the run ended, so its own last sample can be too late. The
+/// A shard learns only later that the last fetch of the run has ended, so its last sample is too late. The
 /// entries that the series shows at the right time are attributed to the first router.
 void correct_residual_entries(MergedRun& run) {
   const std::vector<double>& entry_counts = run.record.series.get_values(Series::kPendingEntries);

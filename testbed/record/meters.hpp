@@ -16,12 +16,18 @@ struct FetchCounters {
   uint64_t slices_non_innovative = 0;
   uint64_t interests_sent = 0;
   uint64_t interests_retried = 0;
+  bool is_queued = false;  ///< Its routers have told it to wait.
 };
 
 class ClientMeter {
  public:
-  /// `record.interfaces` must have its final size.
   ClientMeter(ClientRecord& record, TimeSeries& series) : record_(&record), series_(&series) {}
+
+  /// Call it before the other methods.
+  void plan_fetch(const Scenario& scenario, size_t host_index);
+
+  /// The client has a manifest. Only the first call counts.
+  void mark_resolved(double time_s);
 
   /// The client has offered a packet to its uplink.
   void count_sent_packet(double time_s, size_t interface_index, size_t ip_bytes);
@@ -45,8 +51,17 @@ class ClientMeter {
   void finish_fetch(double time_s, Outcome outcome, std::string error_message = {});
 
  private:
+  /// Returns the index of the interval of `record_->activity` that has `time_s`, and adds it if necessary.
+  size_t find_activity_index(double time_s);
+  void add_queued_time(double start_s, double end_s);
+  void count_slice_packet(double time_s, size_t ip_bytes);
+
   ClientRecord* record_;
   TimeSeries* series_;
+  double arrival_s_ = 0;
+  uint64_t size_bytes_ = 0;
+  uint64_t slice_bytes_ = 0;
+  double last_update_s_ = 0;
   DurationHistogram queue_delays_;
   FetchCounters last_counters_;
 
@@ -73,6 +88,7 @@ class NodeMeter {
   TimeSeries* series_;
   std::map<std::string, double> last_counters_;
   int64_t last_interval_index_ = -1;
+  double peak_cache_bytes_ = 0;
 };
 
 /// Adds the bytes of one direction of a link to the records of the nodes at its ends. `nodes` is by host
@@ -81,8 +97,8 @@ void add_node_traffic(const Scenario& scenario, LinkDirection link_direction, ui
                       uint64_t bytes_delivered, std::map<size_t, NodeRecord>& nodes);
 
 /// Adds the bytes of the downlink of a client's link to its record.
-void add_client_traffic(const ScenarioLink& link, uint64_t bytes_sent, uint64_t bytes_delivered,
-                        ClientRecord& client);
+void add_client_traffic(const Scenario& scenario, size_t link_index, uint64_t bytes_sent,
+                        uint64_t bytes_delivered, ClientRecord& client);
 
 /// Returns the sum over all labels.
 double sum_metric(const MetricList& metrics, std::string_view name);

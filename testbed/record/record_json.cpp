@@ -45,19 +45,24 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Outcome, {{Outcome::kUnfinished, to_string(Outcome:
 NLOHMANN_JSON_SERIALIZE_ENUM(BackEnd, {{BackEnd::kRun, "run"}, {BackEnd::kSimulate, "simulate"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, restore_s, recovered_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InterfaceRecord, bytes_received, bytes_sent, recoveries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityRecord, interval_s, received_bytes, queued_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientRecord, client_index, outcome, error_message, end_s,
                                    has_corrupt_output, has_partial_output, bytes_offered, discovery_bytes,
                                    remote_bytes, slices_received, slices_non_innovative, queue_delay_p95_ms,
-                                   peak_rss_mib, interfaces, first_packet_second, packets_per_second)
+                                   peak_rss_mib, interfaces, first_packet_second, packets_per_second,
+                                   shard_index, resolved_s, first_byte_s, half_s, last_byte_s, activity,
+                                   link_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, node_index, bytes_sent, bytes_received_from_nodes,
                                    bytes_received_from_other_groups, peak_pending_entries,
-                                   residual_pending_entries, peak_rss_mib, cpu_s, counters)
+                                   residual_pending_entries, peak_rss_mib, cpu_s, counters, cache_filled_s,
+                                   pending_entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLinkRecord, link_index, packets_offered, packets_dropped,
                                    packets_marked, first_interval_index, transmitted_bytes, offered_counts,
                                    dropped_counts, tcp_flow_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishRecord, object_index, outcome, error_message, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, unintended_drop_count,
-                                   tunnel_drop_count, lags, cpu_s, steal_s, core_count, convergence_s)
+                                   tunnel_drop_count, lags, cpu_s, steal_s, core_count, convergence_s,
+                                   tunnel_bytes, cpu_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes,
                                    shared_links, publishes, unscheduled_exits, series, emulators, notes)
 // NOLINTEND

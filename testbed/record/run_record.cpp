@@ -24,6 +24,8 @@ void merge_nodes(std::vector<NodeRecord>& total, const std::vector<NodeRecord>& 
     sum->residual_pending_entries = std::max(sum->residual_pending_entries, node.residual_pending_entries);
     sum->peak_rss_mib = std::max(sum->peak_rss_mib, node.peak_rss_mib);
     sum->cpu_s = std::max(sum->cpu_s, node.cpu_s);
+    sum->cache_filled_s = std::max(sum->cache_filled_s, node.cache_filled_s);
+    append_elements(sum->pending_entries, node.pending_entries);
     sum->counters.insert(node.counters.begin(), node.counters.end());
   }
 }
@@ -49,6 +51,7 @@ EmulatorRecord sum_emulators(const std::vector<EmulatorRecord>& emulators) {
     total.packet_count += emulator.packet_count;
     total.unintended_drop_count += emulator.unintended_drop_count;
     total.tunnel_drop_count += emulator.tunnel_drop_count;
+    total.tunnel_bytes += emulator.tunnel_bytes;
     total.lags.add_histogram(emulator.lags);
     total.cpu_s += emulator.cpu_s;
     total.steal_s += emulator.steal_s;

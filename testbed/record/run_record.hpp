@@ -31,6 +31,13 @@ struct InterfaceRecord {
   std::vector<RecoveryRecord> recoveries;
 };
 
+/// A fetch in equal intervals from its arrival. The interval doubles as the fetch gets longer.
+struct ActivityRecord {
+  double interval_s = 0.125;
+  std::vector<uint64_t> received_bytes;
+  std::vector<double> queued_s;  ///< Self-reported: the time in which its routers had told it to wait.
+};
+
 /// Counters are summed over the client's restarts.
 struct ClientRecord {
   size_t client_index = 0;
@@ -49,6 +56,15 @@ struct ClientRecord {
   std::vector<InterfaceRecord> interfaces;
   size_t first_packet_second = 0;
   std::vector<uint32_t> packets_per_second;  ///< Sent, in each second from `first_packet_second`.
+  size_t shard_index = 0;
+  std::optional<double> resolved_s;  ///< Unknown for a client process.
+
+  // The packets with slices: the first, the one that completes half of the object's size, and the last.
+  std::optional<double> first_byte_s;
+  std::optional<double> half_s;
+  std::optional<double> last_byte_s;
+  ActivityRecord activity;
+  std::map<size_t, uint64_t> link_bytes;  ///< Delivered, by the index in Scenario::links.
 };
 
 /// One origin or router. Counters start at time 0 and are summed over restarts.
@@ -62,6 +78,8 @@ struct NodeRecord {
   std::optional<double> peak_rss_mib;
   std::optional<double> cpu_s;
   std::map<std::string, double> counters;  ///< Self-reported, by Prometheus name and labels.
+  std::optional<double> cache_filled_s;    ///< When the peak of its cache's size last grew by 1%.
+  std::vector<uint64_t> pending_entries;   ///< Per kSeriesIntervalS, up to the last one that had any.
 };
 
 inline constexpr std::array kNodeByteCounters{&NodeRecord::bytes_sent, &NodeRecord::bytes_received_from_nodes,
@@ -114,17 +132,27 @@ struct TimeSeries {
   void add_series(const TimeSeries& other);
 };
 
+enum class CpuState : uint8_t { kUser, kKernel, kDisk, kSteal, kIdle };
+inline constexpr std::array kCpuStateNames{"user", "kernel", "waiting for disks",
+                                           "withheld by the hypervisor", "idle"};
+inline constexpr double kCpuSampleIntervalS = 1;
+
+/// Indexed by CpuState.
+using CpuTimes = std::array<double, kCpuStateNames.size()>;
+
 /// How faithfully one machine emulated its links.
 struct EmulatorRecord {
   size_t shard_index = 0;
   uint64_t packet_count = 0;
   uint64_t unintended_drop_count = 0;
   uint64_t tunnel_drop_count = 0;  ///< The unintended drops that happened between machines.
+  uint64_t tunnel_bytes = 0;       ///< The UDP payload that it sent to other machines.
   DurationHistogram lags;
   double cpu_s = 0;    ///< Of the harness: link emulation and the hash_sink clients.
   double steal_s = 0;  ///< The CPU time that the hypervisor withheld from the machine.
   size_t core_count = 0;
   std::optional<double> convergence_s;  ///< From the last node's start until every router had routes.
+  std::vector<CpuTimes> cpu_times;      ///< The seconds of its cores, per kCpuSampleIntervalS.
 
   [[nodiscard]] double get_lag_p99_ms() const { return lags.get_percentile_ms(0.99).value_or(0); }
 };

@@ -6,7 +6,7 @@
 
 #include "testbed/report/report.hpp"
 #include "testbed/report/svg_chart.hpp"
-#include "testbed/report/tables.hpp"
+#include "testbed/report/time_tables.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -237,6 +237,11 @@ std::string format_html_report(const Scenario& scenario, const RunRecord& record
   html += render_table("Criteria", make_criteria_table(scenario, evaluation));
   html += render_table("Problems", make_problem_table(scenario, record, evaluation));
   html += render_table("Run", make_overview_table(scenario, record));
+  const TimeTables times = make_time_tables(scenario, record, evaluation);
+  html += render_table("Where the time goes", times.limits);
+  html += render_table("Phases", times.phases);
+  html += render_table("Waits", times.time_uses);
+  html += render_table("The tail, the ports and the machines", times.summary);
   html += render_charts(scenario, record, evaluation, markers);
   html += render_fault_table(markers);
   html += render_table("Metrics", make_metric_table(evaluation));

@@ -6,7 +6,7 @@
 
 #include "cli/output.hpp"
 #include "io/file_descriptor.hpp"
-#include "testbed/report/tables.hpp"
+#include "testbed/report/time_tables.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -53,10 +53,11 @@ Result<int> write_reports(const Scenario& scenario, const RunRecord& record, con
 
 std::string format_summary(const Scenario& scenario, const RunRecord& record, const Evaluation& evaluation) {
   std::string text;
+  const TimeTables times = make_time_tables(scenario, record, evaluation);
   for (const Table& table :
        {make_overview_table(scenario, record), make_metric_table(evaluation),
-        make_node_table(scenario, record), make_problem_table(scenario, record, evaluation),
-        make_criteria_table(scenario, evaluation)}) {
+        make_node_table(scenario, record), times.limits, times.phases, times.time_uses, times.summary,
+        make_problem_table(scenario, record, evaluation), make_criteria_table(scenario, evaluation)}) {
     if (table.size() > 1) text += format_table(table) + "\n\n";
   }
   return text + describe_verdict(evaluation);

@@ -45,9 +45,10 @@ std::string describe_shards(const RunRecord& record) {
     return !list_invalid_reasons(emulator).empty();
   };
   return fmt::format(
-      "{}, of which {} exceed the drop or lag limit; shard {} has the largest p99 lag, {:.1f} ms",
+      "{}, of which {} exceed the drop or lag limit; shard {} has the largest p99 lag, {:.1f} ms; {} crossed "
+      "between them",
       record.emulators.size(), std::ranges::count_if(record.emulators, is_over_limit), slowest->shard_index,
-      slowest->get_lag_p99_ms());
+      slowest->get_lag_p99_ms(), format_size(sum_emulators(record.emulators).tunnel_bytes));
 }
 
 std::string describe_criterion(const Scenario& scenario, const Criterion& criterion) {

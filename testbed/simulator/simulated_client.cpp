@@ -15,8 +15,7 @@ namespace rankcast::testbed {
 
 SimulatedClient::SimulatedClient(SimulationContext& context, size_t host_index, ClientRecord& record)
     : SimulatedProcess(context, host_index), record_(&record), meter_(record, series_) {
-  record.client_index = host_index;
-  record.interfaces.resize(get_host().link_indices.size());
+  meter_.plan_fetch(*context.scenario, host_index);
   if (get_host().fetch.output == OutputKind::kFile && !uses_baseline_client(context.scenario->run.baseline) &&
       context.network_options.payload_mode == PayloadMode::kIncluded) {
     disk_ = std::make_unique<SimulatedFileSystem>();
@@ -57,7 +56,8 @@ void SimulatedClient::record_counters(TimePoint now) {
                           .slices_received = counters.slices_received,
                           .slices_non_innovative = counters.slices_non_innovative,
                           .interests_sent = counters.interests_sent,
-                          .interests_retried = counters.interests_retried});
+                          .interests_retried = counters.interests_retried,
+                          .is_queued = node_ && node_->get_service().is_waiting()});
 }
 
 void SimulatedClient::finish_record(TimeSeries& series) {
@@ -137,6 +137,8 @@ TimePoint SimulatedClient::poll(TimePoint now, DatagramSink& sink) {
   sink_ = &sink;
   poll_time_ = now;
   const TimePoint deadline = network_stack_->poll(now, *this);
+  if (node_ && !record_->resolved_s && node_->get_manifest())
+    meter_.mark_resolved(get_context().get_time_s(now));
   if (node_ && node_->get_counters().quarantines != quarantine_count_) record_quarantines();
   if (!get_result()) return deadline;
   record_result(now);

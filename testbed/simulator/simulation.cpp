@@ -207,8 +207,7 @@ void Simulation::finish_record() {
     for (const size_t index : context_.scenario->list_host_links(client.client_index)) {
       const LinkCounters& counters =
           get_network().get_link_model(to_link_id(index), Direction::kDownlink).get_counters();
-      add_client_traffic(context_.scenario->links[index], counters.bytes_sent, counters.bytes_delivered,
-                         client);
+      add_client_traffic(*context_.scenario, index, counters.bytes_sent, counters.bytes_delivered, client);
     }
   }
   for (size_t index = 0; index < context_.scenario->shared_links.size(); ++index)

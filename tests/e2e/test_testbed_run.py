@@ -313,6 +313,11 @@ def test_shards_merge_into_one_report(start_run, tmp_path, variant):
     assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
     assert all(entry["passed"] for entry in report["criteria"])
     assert [publish["outcome"] for publish in report["publishes"]] == ["success"] * has_timed_publish
+    # The shards end with the last fetch, and not at timeout_s.
+    assert all(len(emulator["cpu_times"]) < report["end_s"] + 8 for emulator in report["emulators"])
+    assert sum(emulator["tunnel_bytes"] for emulator in report["emulators"]) > 2_000_000
+    for client in report["clients"]:
+        assert client["first_byte_s"] < client["half_s"] < client["last_byte_s"] <= client["end_s"]
     spare_router = report["nodes"][3]
     assert spare_router["bytes_sent"] > 2_000_000 and spare_router["cpu_s"] > 0
     if variant == "shared_links":

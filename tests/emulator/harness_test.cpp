@@ -2,6 +2,7 @@
 
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
+#include "testbed/harness/cpu_sampler.hpp"
 #include "testbed/harness/disk_faults.hpp"
 #include "testbed/harness/file_clients.hpp"
 #include "testbed/harness/metric_text.hpp"
@@ -112,6 +113,16 @@ TEST(HostList, AcceptsFilesAsEditorsSaveThem) {
               testing::ElementsAre("one:7000", "[::1]:7100"));
   EXPECT_THAT(parse_host_list("one:7000\ntwo\n").error().message, testing::HasSubstr("line 2"));
   EXPECT_FALSE(parse_host_list("\n"));
+}
+
+TEST(CpuSampler, SumsOnlyTheUsableCores) {
+  std::istringstream statistics(
+      "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 7 7 7 7 7 7 7 7 0 0\ncpu1 1 2 4 8 16 32 64 128 0 0\n"
+      "cpu2 1 0 0 0 0 0 0 0 0 0\nintr 2 5\n");
+  cpu_set_t cores{};
+  CPU_SET(1, &cores);
+  CPU_SET(2, &cores);
+  EXPECT_EQ(parse_cpu_ticks(statistics, cores), (CpuTimes{4, 100, 16, 128, 8}));
 }
 
 }  // namespace

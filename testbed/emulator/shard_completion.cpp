@@ -1,0 +1,48 @@
+#include "testbed/emulator/shard_completion.hpp"
+
+#include "base/serialization.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+constexpr Duration kAnnouncementInterval = 200ms;
+
+/// A shard that misses all of the last shard's announcements runs until timeout_s.
+constexpr size_t kFinalRoundCount = 5;
+
+}  // namespace
+
+ShardCompletion::ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options,
+                                 size_t tunnel_index)
+    : reactor_(&reactor),
+      tunnel_(&tunnel),
+      options_(&options),
+      tunnel_index_(tunnel_index),
+      timer_{.callback = std::bind_front(&ShardCompletion::send_announcements, this)} {
+  tunnel.set_receiver(tunnel_index, [this](TimePoint /*now*/, ByteSpan message, EcnCodepoint /*ecn*/) {
+    ByteReader reader(message);
+    const auto shard_index = reader.read_integer<uint16_t>();
+    if (reader.is_complete() && shard_index < options_->shard_addresses.size())
+      finished_shard_indices_.insert(shard_index);
+  });
+}
+
+void ShardCompletion::finish_shard(TimePoint now) {
+  finished_shard_indices_.insert(options_->shard_index);
+  send_announcements(now);
+}
+
+void ShardCompletion::send_announcements(TimePoint now) {
+  Bytes message;
+  ByteWriter(message).write_integer(static_cast<uint16_t>(options_->shard_index));
+  const size_t shard_count = options_->shard_addresses.size();
+  for (size_t index = 0; index < shard_count; ++index) {
+    if (index != options_->shard_index)
+      tunnel_->send_datagram(index, tunnel_index_, message, EcnCodepoint::kNotEct);
+  }
+  if (finished_shard_indices_.size() == shard_count) ++final_round_count_;
+  is_run_finished_ = final_round_count_ > kFinalRoundCount;
+  if (!is_run_finished_) reactor_->schedule_timer(timer_, now + kAnnouncementInterval);
+}
+
+}  // namespace rankcast::testbed

@@ -1,0 +1,35 @@
+// Lets the shards of a run end together, when the fetches and publishes of all have ended.
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "testbed/emulator/tunnel.hpp"
+
+namespace rankcast::testbed {
+
+/// A finished shard repeats its index to all others on `tunnel_index`. It runs on the thread of the tunnel.
+class ShardCompletion {
+ public:
+  ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options, size_t tunnel_index);
+
+  /// Call it once, when this shard's fetches and publishes have ended.
+  void finish_shard(TimePoint now);
+
+  /// Any thread may call it.
+  [[nodiscard]] bool is_run_finished() const { return is_run_finished_; }
+
+ private:
+  void send_announcements(TimePoint now);
+
+  Reactor* reactor_;
+  Tunnel* tunnel_;
+  const TunnelOptions* options_;
+  size_t tunnel_index_;
+  std::set<size_t> finished_shard_indices_;
+  size_t final_round_count_ = 0;  ///< The announcements since all shards have finished.
+  Timer timer_;
+  std::atomic<bool> is_run_finished_ = false;
+};
+
+}  // namespace rankcast::testbed
