@@ -31,6 +31,10 @@ CORES_PER_MACHINE = 8
 EDGES_PER_BACKBONE_ROUTER = 9
 MAX_CORE_ROUTER_COUNT = 10
 
+CORRECTNESS_CRITERIA = [
+    {"metric": f"{name}_count", "max": 0}
+    for name in ("corrupt_output", "partial_output", "unexpected_result", "unscheduled_exit")]
+
 
 @dataclass(frozen=True)
 class RegionKind:
@@ -117,11 +121,8 @@ class Rehearsal:
     def add_routers(self, name: str, count: int, **keys: Any) -> None:
         self.router_groups.append({"name": name, "role": "router", "count": count, **keys})
 
-    def add_backbone(self, router_count: int) -> str:
+    def add_tiers(self, tier_router_count: int) -> str:
         """Returns the name of the group to which edge routers connect."""
-        # The emulator needs a socket for each console that a bootstrap router redirects.
-        bootstrap_router_count = max(router_count // 3, 2)
-        tier_router_count = max(router_count - bootstrap_router_count, 2)
         parent_name = "core"
         if tier_router_count < 2 * MAX_CORE_ROUTER_COUNT:
             self.add_routers("core", tier_router_count)
@@ -130,9 +131,16 @@ class Rehearsal:
             self.add_routers("core", MAX_CORE_ROUTER_COUNT)
             self.add_routers("regional", tier_router_count - MAX_CORE_ROUTER_COUNT)
             self.links.append(make_links("regional", "core", "backbone", degree=2))
+        self.links.append(make_links("core", "origin", "backbone", degree=3))
+        return parent_name
+
+    def add_backbone(self, router_count: int) -> str:
+        """Adds the tiers and the bootstrap routers, and returns the result of add_tiers()."""
+        # The emulator needs a socket for each console that a bootstrap router redirects.
+        bootstrap_router_count = max(router_count // 3, 2)
+        parent_name = self.add_tiers(max(router_count - bootstrap_router_count, 2))
         self.add_routers("bootstrap", bootstrap_router_count, region_count=1)
-        self.links += [make_links("core", "origin", "backbone", degree=3),
-                       make_links("bootstrap", "core", "backbone", degree=2)]
+        self.links.append(make_links("bootstrap", "core", "backbone", degree=2))
         return parent_name
 
     def add_regions(self, kind: RegionKind, region_count: int, console_count: float,
@@ -148,16 +156,23 @@ class Rehearsal:
         if kind.has_thin_uplinks or kind.cached_patch_count < 1:
             self.links.append(make_links(kind.name, kind.name, "peering", offset=1, same_region=True))
         for console in CONSOLE_KINDS:
-            count = max(round(region_count * console_count * console.percent / 100), 1)
-            interface: Table = {"router_group": kind.name, "discovery": True, "bootstrap_group": "bootstrap"}
-            if console == CABLE:
-                interface |= {"shared_link_class": "aggregation",
-                              "clients_per_shared_link": CONSOLES_PER_AGGREGATION_LINK}
-            self.client_groups.append({
-                "name": f"{kind.name}.{console.name}", "count": count, "content": console.content,
-                "arrival": {"start_s": console.first_arrival_s, "end_s": ARRIVAL_DURATION_S},
-                "interfaces": [{"link_class": name, **interface, **({"same_region": True} if index else {})}
-                               for index, name in enumerate(console.link_classes)]})
+            self.add_consoles(kind.name, console, region_count * console_count,
+                              {"start_s": console.first_arrival_s, "end_s": ARRIVAL_DURATION_S},
+                              bootstrap_group="bootstrap")
+
+    def add_consoles(self, router_group: str, console: ConsoleKind, total_count: float, arrival: Table,
+                     **interface_keys: Any) -> None:
+        """Adds the part of `total_count` consoles that is of one kind."""
+        interface: Table = {"router_group": router_group, "discovery": True, **interface_keys}
+        if console == CABLE:
+            interface |= {"shared_link_class": "aggregation",
+                          "clients_per_shared_link": CONSOLES_PER_AGGREGATION_LINK}
+        self.client_groups.append({
+            "name": f"{router_group}.{console.name}",
+            "count": max(round(total_count * console.percent / 100), 1),
+            "content": console.content, "arrival": arrival,
+            "interfaces": [{"link_class": name, **interface, **({"same_region": True} if index else {})}
+                           for index, name in enumerate(console.link_classes)]})
 
     def sample_routers(self, seed: int) -> list[tuple[str, int]]:
         """Returns a fifth of the routers, with at most one of each region.
@@ -187,6 +202,11 @@ class Rehearsal:
                        "indices": list(range(group["count"] // group["region_count"]))})
         return [{"at_s": FAULT_TIME_S, **fault} for fault in faults]
 
+    def get_network_tables(self) -> Table:
+        return {"link_classes": self.link_classes,
+                "node_groups": [{"name": "origin", "role": "origin", "count": 4}, *self.router_groups],
+                "links": self.links}
+
     def format_scenario(self, seed: int) -> str:
         console_count = sum(group["count"] for group in self.client_groups if group["content"] == "patch")
         router_count = sum(group["count"] for group in self.router_groups)
@@ -199,17 +219,14 @@ class Rehearsal:
             "seed": seed,
             "run": {"environment": "cluster" if core_count > CORES_PER_MACHINE else "single_host",
                     "cores": core_count, "memory_gib": 4 * core_count, "timeout_s": TIMEOUT_S},
-            "link_classes": self.link_classes,
-            "node_groups": [{"name": "origin", "role": "origin", "count": 4}, *self.router_groups],
-            "links": self.links,
+            **self.get_network_tables(),
             "content": [{"name": "patch", "size_bytes": self.patch_bytes},
                         {"name": "title", "count": TITLE_COUNT, "zipf_exponent": 1,
                          "size_bytes": [self.patch_bytes * 2 // 3, self.patch_bytes]}],
             "client_groups": self.client_groups,
             "faults": self.list_faults(seed),
             "criteria": [
-                *({"metric": f"{name}_count", "max": 0}
-                  for name in ("corrupt_output", "partial_output", "unexpected_result", "unscheduled_exit")),
+                *CORRECTNESS_CRITERIA,
                 {"metric": "fair_stretch", "statistic": "p50", "max": 1.1},
                 {"metric": "fair_stretch", "statistic": "p99", "max": 1.25},
                 {"metric": "non_innovative_ratio", "statistic": "mean", "max": 0.005},

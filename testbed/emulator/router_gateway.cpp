@@ -1,5 +1,7 @@
 #include "testbed/emulator/router_gateway.hpp"
 
+#include "testbed/scenario/scenario.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
@@ -28,7 +30,8 @@ IpPrefix get_service_area_prefix(size_t service_area_index) {
 IpAddress get_service_area_address(size_t service_area_index, size_t host_number) {
   return IpAddress::from_ipv4(
       kFirstServiceAreaAddress +
-      static_cast<uint32_t>((service_area_index * kServiceAreaSize) + (host_number % kServiceAreaSize)));
+      static_cast<uint32_t>((get_address_block(service_area_index) * kServiceAreaSize) +
+                            (host_number % kServiceAreaSize)));
 }
 
 RouterGateway::RouterGateway(Reactor& reactor, UdpSocket socket, Port& router_port)

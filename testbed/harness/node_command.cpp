@@ -4,6 +4,7 @@
 
 #include "testbed/emulator/router_gateway.hpp"
 #include "testbed/harness/thread_counts.hpp"
+#include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -53,7 +54,9 @@ void add_router_options(Command& command, const RunContext& context, size_t host
   if (const std::optional<size_t> area_index = scenario.hosts[host_index].service_area_index) {
     command.add_option("--public-address",
                        get_gateway_address(context.get_node_address(host_index)).to_string());
-    command.add_option("--client-prefix", get_service_area_prefix(*area_index).to_string());
+    for (const IpPrefix& prefix :
+         list_client_prefixes(scenario.hosts[host_index], get_service_area_prefix(*area_index)))
+      command.add_option("--client-prefix", prefix.to_string());
   }
   if (const std::optional<double> limit_bps = scenario.hosts[host_index].egress_limit_bps)
     command.add_option("--egress-limit", fmt::format("{:.0f}bit/s", *limit_bps));

@@ -33,12 +33,12 @@ Table make_limit_table(const CrowdTimes& times) {
           make_row("mean fetch", times.mean_s, times.pooled_fair_mean_s, "pooled fair schedule")};
 }
 
-void add_phase_row(Table& table, std::string name, std::vector<double> times_s,
+void add_phase_row(Table& table, const char* name, std::vector<double> times_s,
                    std::vector<double> durations_s = {}) {
   if (times_s.empty()) return;
   std::ranges::sort(times_s);
   std::ranges::sort(durations_s);
-  std::vector<std::string>& row = table.emplace_back(1, std::move(name));
+  std::vector<std::string>& row = table.emplace_back(1, name);
   for (const size_t per_mille : {500, 900, 1000})
     row.push_back(format_number(get_percentile(times_s, per_mille)));
   if (durations_s.empty()) return;
@@ -182,6 +182,7 @@ void add_machine_rows(Table& table, const RunRecord& record, double end_s) {
   }
   const double total_s = std::accumulate(total.begin(), total.end(), 0.0);
   std::vector<std::string> parts;
+  parts.reserve(total.size());
   for (size_t index = 0; index < total.size(); ++index)
     parts.push_back(fmt::format("{} {}", kCpuStateNames.at(index), format_percentage(total[index], total_s)));
   table.push_back({"cores until 90% had ended", fmt::format("{}", fmt::join(parts, ", "))});

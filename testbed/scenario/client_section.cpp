@@ -53,11 +53,13 @@ void assign_service_areas(TableReader& table, ExpansionState& state, size_t grou
   if (group.role != HostRole::kRouter) table.throw_error("discovery", "requires a group of routers");
   if (scenario.hosts[group.first_host_index].service_area_index) return;
   const size_t area_count = std::max<size_t>(state.region_counts[group_index], 1);
+  const size_t zone_size = size_t{1} << scenario.hosts[group.first_host_index].zone_bit_count;
+  while (get_address_block(scenario.service_area_count) % zone_size != 0) ++scenario.service_area_count;
   for (size_t index = 0; index < group.count; ++index) {
     scenario.hosts[group.first_host_index + index].service_area_index =
         scenario.service_area_count + (index * area_count / group.count);
   }
-  scenario.service_area_count += area_count;
+  scenario.service_area_count += std::max(area_count, zone_size);
   if (scenario.service_area_count > kMaxServiceAreaCount)
     table.throw_error("discovery", fmt::format("supports at most {} regions", kMaxServiceAreaCount));
 }

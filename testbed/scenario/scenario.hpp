@@ -62,6 +62,14 @@ inline constexpr size_t kBootstrapRouterCount = 2;
 /// The address plans of both back ends have this many client prefixes.
 inline constexpr size_t kMaxServiceAreaCount = 800;
 
+/// Both back ends number the client prefixes like this. Block 0 has the other addresses of a simulation.
+constexpr uint32_t get_address_block(size_t service_area_index) {
+  return static_cast<uint32_t>(service_area_index + 1);
+}
+
+/// The first blocks of both address plans are aligned to this count.
+inline constexpr size_t kMaxZoneRegionCount = 8;
+
 enum class OutputKind : uint8_t { kFile, kHashSink };
 enum class ExpectedResult : uint8_t { kSuccess, kUnavailable, kSuccessOrUnavailable, kError, kCancelled };
 
@@ -82,11 +90,13 @@ struct ScenarioHost {
   std::vector<size_t> link_indices;
   std::optional<size_t> egress_link_index;   ///< In Scenario::shared_links.
   std::optional<size_t> service_area_index;  ///< Set for a router that clients can discover.
-  uint64_t cache_bytes = 0;                  ///< 0: the default of the daemon.
-  uint64_t disk_cache_bytes = 0;             ///< 0: no disk tier.
-  std::optional<double> egress_limit_bps;    ///< The router's --egress-limit.
-  Duration clock_offset{};                   ///< Added to the wall clock of a node.
-  FetchPlan fetch;                           ///< Clients only.
+  /// The router also announces the prefix of its group's service areas, which is this many bits shorter.
+  uint8_t zone_bit_count = 0;
+  uint64_t cache_bytes = 0;                ///< 0: the default of the daemon.
+  uint64_t disk_cache_bytes = 0;           ///< 0: no disk tier.
+  std::optional<double> egress_limit_bps;  ///< The router's --egress-limit.
+  Duration clock_offset{};                 ///< Added to the wall clock of a node.
+  FetchPlan fetch;                         ///< Clients only.
 };
 
 /// A link that carries the traffic of several clients: the egress link of a router, or a link between that

@@ -1,6 +1,8 @@
 // [[node_groups]] and [[links]].
 #include "testbed/scenario/topology_sections.hpp"
 
+#include <bit>
+
 namespace rankcast::testbed {
 namespace {
 
@@ -10,10 +12,19 @@ bool has_upstream_link(const Scenario& scenario, size_t host_index, size_t upstr
   });
 }
 
-void read_router_keys(TableReader& table, const HostGroup& group, Scenario& scenario) {
+uint8_t read_zone_bit_count(TableReader& table, size_t region_count) {
+  if (!table.get_flag("zone")) return 0;
+  if (region_count < 2 || region_count > kMaxZoneRegionCount)
+    table.throw_error("zone", fmt::format("requires a region_count from 2 to {}", kMaxZoneRegionCount));
+  return static_cast<uint8_t>(std::bit_width(region_count - 1));
+}
+
+void read_router_keys(TableReader& table, const HostGroup& group, size_t region_count, Scenario& scenario) {
+  const uint8_t zone_bit_count = read_zone_bit_count(table, region_count);
   const double disk_cache_mib = table.get_number("disk_cache_mib", {1, 1e8}, 0);
   const double egress_limit_mbps = table.get_number("egress_limit_mbps", {0.1, 1e7}, 0);
   for (ScenarioHost& host : std::span(scenario.hosts).subspan(group.first_host_index, group.count)) {
+    host.zone_bit_count = zone_bit_count;
     host.disk_cache_bytes = static_cast<uint64_t>(disk_cache_mib * (1 << 20));
     if (egress_limit_mbps > 0) host.egress_limit_bps = 1e6 * egress_limit_mbps;
   }
@@ -101,14 +112,14 @@ size_t add_shared_link(ExpansionState& state, SharedLink link) {
 
 void expand_node_group(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"name", "role", "count", "cache_mib", "region_count", "egress_link_class",
-                             "clock_offset_ms", "disk_cache_mib", "egress_limit_mbps"});
+                             "clock_offset_ms", "disk_cache_mib", "egress_limit_mbps", "zone"});
   const auto role = table.get_choice<HostRole>("role", {"origin", "router"});
   const double cache_mib = table.get_number("cache_mib", {1, 1e8}, role == HostRole::kRouter ? 1024 : 0);
   const HostGroup group =
       add_group(table, state.scenario, role, static_cast<uint64_t>(cache_mib * (1 << 20)));
   state.region_counts.push_back(table.get_integer("region_count", {1, static_cast<double>(group.count)}, 0));
   state.scenario.region_count = std::max(state.scenario.region_count, state.region_counts.back());
-  if (role == HostRole::kRouter) read_router_keys(table, group, state.scenario);
+  if (role == HostRole::kRouter) read_router_keys(table, group, state.region_counts.back(), state.scenario);
   const Interval offset_ms = table.get_linear_interval("clock_offset_ms", kClockOffsetLimitsMs, 0);
   // The offsets have their own generator, so that they do not resample the egress links.
   Random clock_random(~Random(state.random)());

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testbed/baselines/full_rank_only.hpp"
+#include "testbed/workload/client_paths.hpp"
 
 namespace rankcast::testbed {
 
@@ -101,7 +102,9 @@ Result<Node*> SimulatedDaemon::create_router() {
   if (const std::optional<size_t> area_index = get_host().service_area_index) {
     options.discovery = {
         context.network.get_address(get_host_id()),
-        {IpPrefix::from_ipv4(get_block_address(get_address_block(*area_index)), kAddressBlockLength)}};
+        list_client_prefixes(
+            get_host(),
+            IpPrefix::from_ipv4(get_block_address(get_address_block(*area_index)), kAddressBlockLength))};
   }
   if (const RouterService service = context.scenario->run.service; service != RouterService::kDefault)
     options.service_policy =

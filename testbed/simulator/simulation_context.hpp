@@ -19,10 +19,6 @@ constexpr LinkId to_link_id(size_t link_index) { return LinkId{static_cast<uint3
 /// Returns whether a fault alters payload bytes, or makes a client resume from its file.
 bool needs_payload(const Scenario& scenario);
 
-constexpr uint32_t get_address_block(size_t service_area_index) {
-  return static_cast<uint32_t>(service_area_index + 1);
-}
-
 struct SimulationContext {
   /// Builds the network. `simulated_scenario` must outlive the context.
   SimulationContext(const Scenario& simulated_scenario, SimulationOptions simulation_options);

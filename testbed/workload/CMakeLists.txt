@@ -1,1 +1,1 @@
-rankcast_add_library(testbed_workload rankcast_testbed_record rankcast_forwarder rankcast_packer)
+rankcast_add_library(testbed_workload rankcast_testbed_record rankcast_discovery rankcast_forwarder rankcast_packer)

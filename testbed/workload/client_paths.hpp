@@ -1,10 +1,19 @@
-// The paths with which a client of a scenario fetches.
+// The paths with which a client of a scenario fetches, and the prefixes by which it is referred to routers.
 #pragma once
 
 #include "client/path_options.hpp"
+#include "discovery/ip_prefix.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace rankcast::testbed {
+
+/// Returns `area_prefix`, which is that of the router's service area, and the prefix of its zone if it has
+/// one.
+inline std::vector<IpPrefix> list_client_prefixes(const ScenarioHost& router, const IpPrefix& area_prefix) {
+  if (router.zone_bit_count == 0) return {area_prefix};
+  return {area_prefix,
+          IpPrefix::from_address(area_prefix.address, area_prefix.length - router.zone_bit_count)};
+}
 
 /// Returns one path per interface. `get_router_path` maps a link index to the NetworkPath of its router, and
 /// is called in the order of Scenario::list_host_links().

@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -396,7 +397,8 @@ def test_run_has_tcp_flows_and_offset_clocks(start_run, tmp_path):
 def test_run_has_router_limits_added_loss_and_an_egress_link_between_nodes(start_run, tmp_path):
     fault = make_fault("add_loss", "console", at_s=0, probability=0.1)
     scenario = make_scenario(make_clients("hash_sink"), fault)
-    scenario = scenario.replace("cache_mib = 64", "cache_mib = 64, egress_limit_mbps = 2, disk_cache_mib = 16")
+    scenario = scenario.replace("cache_mib = 64",
+                                "cache_mib = 64, egress_limit_mbps = 2, disk_cache_mib = 16")
     scenario = scenario.replace('role = "origin"', 'role = "origin", egress_link_class = "backbone"')
     scenario = scenario.replace("degree = 2", "degree = 2, egress = true")
     report = start_run(scenario, "--work-directory", tmp_path / "work").read_report()
@@ -404,3 +406,13 @@ def test_run_has_router_limits_added_loss_and_an_egress_link_between_nodes(start
     assert report["metrics"]["send_amplification"]["min"] > 1.15
     assert sum(sum(link["transmitted_bytes"]) for link in report["shared_links"]) > 2_000_000
     assert any(path.stat().st_size > 2_000_000 for path in (tmp_path / "work").glob("**/edge-0/*"))
+
+
+def test_generated_release_runs_with_zones(start_run):
+    generator = Path(__file__).parents[2] / "bench/links/write_release.py"
+    scenario = subprocess.check_output(
+        [sys.executable, generator, "32-cores", "--zones", "2", "--console-factor", "0.004",
+         "--time-factor", "0.001", "--without-limits"], text=True)
+    report = start_run(scenario.replace("timeout_s = 9.0", "timeout_s = 60"), "--threads", 2).read_report()
+    assert sum(node["counters"].get("rankcast_redirects_sent_total", 0) for node in report["nodes"]) > 0
+    assert report["metrics"]["metered_byte_ratio"]["max"] > 0

@@ -135,6 +135,28 @@ interfaces = [{link_class = "lan", router_group = "edge", discovery = true}]
   EXPECT_THAT(list_remote_rtts(6), ElementsAre(60ms, 100ms, 60ms, 0ms));
 }
 
+TEST(ScenarioTest, TheAddressBlocksOfAZoneHaveAPrefixOfTheirOwn) {
+  constexpr std::string_view kTemplate = R"(schema_version = 1
+link_classes.lan = {{downlink_mbps = 10, uplink_mbps = 5, rtt_ms = 20}}
+node_groups = [{{name = "zone", role = "router", count = 3, region_count = {}, zone = true}},
+               {{name = "other", role = "router", count = 1}}, {{name = "origin", role = "origin", count = 1}}]
+content = [{{name = "patch", size_bytes = 1}}]
+[[client_groups]]
+name = "console"
+count = 1
+content = "patch"
+interfaces = [{{link_class = "lan", router_group = "zone", discovery = true, bootstrap_group = "other"}}]
+)";
+  const Scenario scenario = parse_scenario(fmt::format(kTemplate, 3)).value();
+  std::vector<uint32_t> blocks;
+  for (const ScenarioHost& host : std::span(scenario.hosts).first(4))
+    blocks.push_back(get_address_block(host.service_area_index.value()));
+  EXPECT_THAT(blocks, ElementsAre(4, 5, 6, 8));
+  EXPECT_EQ(scenario.hosts[0].zone_bit_count, 2);
+  EXPECT_THAT(parse_scenario(fmt::format(kTemplate, 1)).error().message,
+              testing::HasSubstr("requires a region_count from 2 to 8"));
+}
+
 TEST(ScenarioTest, ShippedScenariosLoadWithoutWarnings) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(RANKCAST_SCENARIO_DIRECTORY)) {
     if (entry.path().extension() != ".toml") continue;

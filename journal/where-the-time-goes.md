@@ -1,0 +1,42 @@
+# Where the time goes
+
+Every testbed report prints these figures; [testbed-reports.md](../docs/testbed-reports.md#where-the-time-goes) defines them. This page has them after each big change.
+
+## 0.4.0 (`342685e3`)
+
+The unscaled release would have cost about 1,500 core-hours, so two runs covered its two dimensions. Each ran once, on real processes with emulated links, on shared virtual
+machines with 8 AMD EPYC cores. Both had cold caches, full ports and faults at the peak. **Both exceeded the limit of 5 ms of lag, so they are invalid, and their times are probably too long.**
+No output was wrong or partial. The reports had no such table yet, so scripts derived it.
+
+| | All nodes, small patch | Real patch and rates, few nodes |
+|---|---|---|
+| Scenario | `write_rehearsal.py --percent 100 --seed 7`: 4% of the real rates | Arrivals over 20 minutes; two ports of 900 Mbit/s per region |
+| Consoles / routers / machines | 84,000 / 600 / 210 | 600 / 18 / 10 |
+| Patch | 10.8 MB | 6 GB |
+| Unfinished fetches | 0 | 4, when the scenario ended at 2,900 s |
+| **Last console: measured / limit** (1) | 137 s / 115 s | Over 2,900 s / 2,832 s |
+| **Mean fetch: measured / limit** (2) | 64 s / 46 s = 1.40 | 1,603 s / 1,144 s = 1.40 |
+| Origins have sent 50% / 90% / 99% of their bytes | 16 / 56 / 81 s | 330 / 966 / 1,036 s |
+| Consoles have finished: 50% / 90% / last | 70 / 89 / 137 s | 1,967 / 2,375 / over 2,900 s |
+| Machines with consoles have finished: 50% / 90% / last | 104 / 118 / 137 s | 2,648 s / the last two over 2,900 s |
+| One fetch: median / p99 | 59 / 92 s | 1,578 / 2,566 s |
+| `fair_stretch` p50 / p99 | 1.12 / 1.31 | 1.06 / 1.33 |
+| ... on the machines within the limit of lag | 1.11 / 1.20 (16,614 consoles) | 1.06 / 1.21 (362) |
+| A fetch's time: at the rate of its own links | 50% | 37% |
+| ... **waiting for its share of a full port or aggregation link** | **40%** | **58%** |
+| ... headers and everything else | 10% | 5% |
+| Machines up to the 90%: user / kernel, mostly sending / disk / withheld by the host / idle | 24 / 11 / 0 / 5 / 59% | 16 / 9 / 0 / 8 / 66% |
+| The routers' and origins' part of the CPU time; the rest is consoles and emulator | 25% | 29% |
+| Ports busy up to the 90% | 74% | 90% |
+| Verified Gbit/s per router core | 0.52 | 1.9 |
+| Bytes sent per content byte; rank waste | 1.114; 0.25% | 1.099; 0.005% |
+| p99 lag; machines above the limits | 15 ms; 171 of 210 | 14 ms; 5 of 10 |
+
+1. The last finish by the fair time, which has loss and faults, but no headers.
+2. A fluid model of deadline and laxity on the consoles of 8 regions, with headers and loss, but without faults and aggregation links. Equal shares give 60 s and 1,645 s in that model.
+
+**Why the last were last.** They had the slowest links. At least 70% of the last 1% in the first run were `dsl` consoles, and those in the second had one link of about 30 Mbit/s.
+The worst 1% by `fair_stretch` ran on lagging machines: a median of 28 and 20 ms, against 7 and 4 ms overall. In the first run, 31% of them were behind small caches, which served 1% of the consoles.
+
+**Conclusion.** The machines were mostly idle, and the first run's last console was within 1.2 times its limit. Consoles mostly waited for each other, so the coordination had to change:
+see [ordered-service.md](ordered-service.md). In the second run, metered hotspots also carried 1.2 of 3.8 TB, although the ports were the bottleneck.
