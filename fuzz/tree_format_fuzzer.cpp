@@ -72,7 +72,7 @@ void check_frame(ByteSpan bytes) {
 }
 
 void check_state_files(ByteSpan bytes) {
-  std::ignore = parse_product_records(bytes);
+  std::ignore = parse_version_records(bytes);
   const std::optional<StoredCommit> commit = parse_commit_plan(bytes);
   if (!commit) return;
   for (const Removal& removal : commit->plan.removals) {

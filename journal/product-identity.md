@@ -1,5 +1,7 @@
 # Which version may delete which files
 
+[component-statements.md](component-statements.md) has replaced these rules in release 0.5.0.
+
 Three reviews by independent model testers each found a new way in which an expansion deleted its game, and each fix added a rule. The cases that were still open
 showed two causes.
 

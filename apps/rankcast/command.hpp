@@ -16,6 +16,8 @@ void add_fetch_command(CLI::App& app);
 void add_commit_command(CLI::App& app);
 void add_discard_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
+void add_installed_command(CLI::App& app);
+void add_uninstall_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_release_command(CLI::App& app);
 void add_embargoes_command(CLI::App& app);

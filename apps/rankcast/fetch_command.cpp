@@ -107,6 +107,7 @@ void run_fetch(const FetchArguments& arguments) {
       spdlog::warn("the download starts at the release, because the preload has failed: {}", error.what());
     }
     options.mode = get_final_mode(arguments);
+    options.keeps_later_version = true;
   }
   const FetchResult progress = fetch_with_progress(arguments, options);
   const client::Release& release = progress.release;
@@ -117,7 +118,11 @@ void run_fetch(const FetchArguments& arguments) {
     if (arguments.is_estimate)
       report.update({{"download_bytes", progress.download_bytes.value_or(0)},
                      {"disk_bytes", progress.disk_bytes.value_or(0)}});
+    if (!progress.later_version_name.empty()) report["later_version"] = progress.later_version_name;
     print_json(report);
+  } else if (!progress.later_version_name.empty()) {
+    if (!arguments.is_quiet)
+      print_line(fmt::format("{} keeps {}, which is later than {}", options.output_path.string(), progress.later_version_name, release.name));
   } else if (arguments.is_estimate) {
     print_line(fmt::format("{} to {}: {} to download, {} of free disk space needed", release.name,
                            options.output_path.string(), format_size(progress.download_bytes.value_or(0)),

@@ -144,7 +144,7 @@ FetchResult fetch_with_progress(const ClientArguments& arguments, client::Option
                                 get_platform().list_network_interfaces());
   if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
   warn_about_displaced_paths(outcome.displaced_paths);
-  return {fetch.get_progress(), outcome.displaced_paths};
+  return {fetch.get_progress(), outcome.displaced_paths, outcome.later_version_name};
 } catch (const client::Exception& error) {
   throw make_command_error(error.get_status(), error.what());
 }

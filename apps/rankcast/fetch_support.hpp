@@ -29,6 +29,7 @@ void warn_about_displaced_paths(std::span<const std::string> paths);
 
 struct FetchResult : client::Progress {
   std::vector<std::string> displaced_paths;
+  std::string later_version_name;
 };
 
 /// Shows the progress from this thread, so that a blocked terminal does not stop the transfer.

@@ -75,6 +75,8 @@ class LocalNetwork(contextlib.ExitStack):
                 "--network-key=network.key"]
 
     def publish_version(self, source: Path, name: str, *arguments: str) -> Run:
+        if source.is_dir():
+            arguments += ("--product=benchmark", "--component=game")
         return self.run_command("publish", source, name, *self.list_publisher_arguments(), *arguments)
 
     def change_name(self, *arguments: str) -> None:
@@ -94,8 +96,8 @@ class LocalNetwork(contextlib.ExitStack):
 
     def fetch_version(self, name: str, output_name: str, expected_path: Path) -> Run:
         run = self.run_fetch(name, output_name)
-        subprocess.run(["diff", "-qr", "--no-dereference", expected_path, self.directory / output_name],
-                       check=True)
+        subprocess.run(["diff", "-qr", "--no-dereference", "-x", ".rankcast-components", expected_path,
+                        self.directory / output_name], check=True)
         return run
 
     def remove_output(self, output_name: str) -> None:

@@ -33,7 +33,8 @@ def measure_workload(network: LocalNetwork, name: str, programs: list[Path], rep
         network.fetch_version(f"/{name}/1", "output", source / "1")
         run = network.run_command("fetch", f"/{name}/2", "--via", network.router, "--trust", "publisher.pub",
                                   "--output", "output", "--rate-limit", "100Mbit/s")
-        subprocess.run(["diff", "-qr", source / "2", network.directory / "output"], check=True)
+        subprocess.run(["diff", "-qr", "-x", ".rankcast-components", source / "2",
+                        network.directory / "output"], check=True)
         print(f"{name}, {program}: {run.elapsed_s:.2f} s; {run}", flush=True)
     shutil.rmtree(source)
 

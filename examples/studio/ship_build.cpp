@@ -17,7 +17,12 @@ int main(int argc, char** argv) try {
   const studio::Publisher publisher(options);
 
   // The base is the channel's current target.
-  const studio::Publication publication = publisher.publish_version({argv[1], argv[2], {argv[3]}});
+  studio::Request request{argv[1], argv[2], {argv[3]}};
+  if (std::filesystem::is_directory(request.source_path)) {
+    request.product = "starfall";
+    request.component = "game";
+  }
+  const studio::Publication publication = publisher.publish_version(request);
   publisher.set_channel(argv[3], argv[2]);
   std::cout << "the update has " << publication.update_bytes << " bytes\n";
   return 0;

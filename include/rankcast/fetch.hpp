@@ -170,6 +170,9 @@ struct Outcome {
 
   std::optional<NameInfo> info;                           ///< With Mode::kInspect and Status::kOk.
   std::shared_ptr<const std::vector<std::uint8_t>> data;  ///< With Mode::kMemory and Status::kOk.
+
+  /// Not empty if Options::keeps_later_version has left this version installed.
+  std::string later_version_name;
 };
 
 enum class Mode {
@@ -219,6 +222,26 @@ Recovery recover_output(const std::filesystem::path& output_path);
 /// since.
 Outcome commit_output(const std::filesystem::path& output_path);
 
+struct InstalledComponent {
+  /// PRODUCT/COMPONENT or, without a statement, a name by which it was fetched.
+  std::string name;
+  std::string version_name;  ///< Empty if a release before 0.5.0 has installed it.
+  std::string channel;       ///< Of its last fetch. Empty if that was by name.
+  bool has_statement = false;
+  int priority = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t overridden_count = 0;  ///< Of its files that another component overrides.
+};
+
+/// Returns the components in the directory `output_path`. Each overrides the files of those before it. It
+/// blocks, needs no network and no lock, and throws Exception.
+std::vector<InstalledComponent> list_installed_components(const std::filesystem::path& output_path);
+
+/// Deletes the unmodified files that only the component `name` lists, and restores those that it has
+/// overridden. It blocks, and needs no network. The status is kNotFound if `name` is not installed, and
+/// kMismatch if a fetch must repair the output first.
+Outcome uninstall_component(const std::filesystem::path& output_path, const std::string& name);
+
 struct Options {
   std::string name;  ///< NAME, NAME@CONTENT_ID or a channel.
   std::filesystem::path output_path;
@@ -254,6 +277,10 @@ struct Options {
 
   /// With Mode::kMemory, a larger file gives Status::kInvalidArgument before its download.
   std::uint64_t max_memory_bytes = std::uint64_t{64} << 20;
+
+  /// For a channel of preloads: the fetch changes nothing if the channel's target precedes the installed
+  /// version, unless this channel has installed that one.
+  bool keeps_later_version = false;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

@@ -46,6 +46,11 @@ typedef struct rankcast_publish_request {
   bool is_embargoed;
   int compression_level; /* 0 selects the default. */
   const char* const* trusted_key_files;
+  const char* product;
+  const char* component;
+  const char* const* adopted_names;
+  const int* priority; /* NULL selects the default. */
+  const char* const* excluded_patterns;
 } rankcast_publish_request;
 
 #define RANKCAST_PUBLISH_REQUEST_INITIALIZER {.struct_size = sizeof(rankcast_publish_request)}
@@ -56,6 +61,13 @@ typedef struct rankcast_publication {
   uint64_t stored_bytes;
   uint64_t update_bytes;
 } rankcast_publication;
+
+typedef struct rankcast_update_preview {
+  const char* installed_name;
+  bool is_replaced;
+  uint64_t download_bytes;
+  const char* const* deleted_paths; /* Ends with NULL. */
+} rankcast_update_preview;
 
 /* In these two, a time counts microseconds from the Unix epoch, and is 0 if absent. */
 typedef struct rankcast_embargoed_build {
@@ -106,6 +118,7 @@ rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publis
 
 /* These call the function for each item, on the calling thread. Its pointers are valid only during that call.
  * name_prefix may be NULL. */
+rankcast_status rankcast_preview_version(const rankcast_publisher* publisher, const rankcast_publish_request* request, void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data);
 rankcast_status rankcast_list_embargoed_builds(const rankcast_publisher* publisher, const char* name_prefix,
                                                void (*on_build)(void* user_data,
                                                                 const rankcast_embargoed_build* build),

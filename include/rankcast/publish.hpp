@@ -52,6 +52,25 @@ struct Request {
   bool is_embargoed = false;
   std::optional<int> compression_level{};        ///< From 1 to 19; default 9.
   std::vector<std::string> trusted_key_files{};  ///< Public keys of bases that another key has signed.
+
+  // A directory with `base_names` needs both labels. It replaces the other versions with the same two.
+  std::string product{};
+  std::string component{};
+  std::vector<std::string> adopted_names{};  ///< Earlier versions of the component that have no statement.
+
+  /// Of the components that list a file, the one with the highest priority supplies it. The default is that
+  /// of the base, or 0.
+  std::optional<int> priority{};
+
+  std::vector<std::string> excluded_patterns{};  ///< As for --exclude.
+};
+
+/// For a console that has fetched one of the bases or adopted versions by name.
+struct UpdatePreview {
+  std::string installed_name;
+  bool is_replaced = false;  ///< Otherwise the new version is installed beside it.
+  std::uint64_t download_bytes = 0;
+  std::vector<std::string> deleted_paths;
 };
 
 struct Publication {
@@ -85,6 +104,9 @@ class Publisher {
   explicit Publisher(const Options& options);
 
   Publication publish_version(const Request& request) const;
+
+  /// Packs the version, but publishes nothing.
+  [[nodiscard]] std::vector<UpdatePreview> preview_version(const Request& request) const;
 
   // Each `name` below is NAME or NAME@CONTENT_ID.
 

@@ -143,6 +143,8 @@ typedef struct rankcast_options {
   /* Each list ends with NULL, and applies to the first elements of trusted_key_pems or of paths. */
   const char* const* trusted_key_prefixes;
   const char* const* path_labels;
+
+  bool keeps_later_version;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -152,6 +154,16 @@ typedef enum rankcast_recovery_action {
   RANKCAST_RECOVERY_COMPLETED,
   RANKCAST_RECOVERY_ROLLED_BACK
 } rankcast_recovery_action;
+
+typedef struct rankcast_installed_component {
+  const char* name;
+  const char* version_name;
+  const char* channel;
+  bool has_statement;
+  int priority;
+  uint64_t size_bytes;
+  uint64_t overridden_count;
+} rankcast_installed_component;
 
 typedef struct rankcast_client rankcast_client;
 typedef struct rankcast_fetch rankcast_fetch;
@@ -172,6 +184,12 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
 /* Installs what RANKCAST_MODE_STAGE has staged, without the network. Returns RANKCAST_NOT_FOUND if nothing
  * is. */
 rankcast_status rankcast_commit_output(const char* output_path);
+
+/* Calls the function for each component, on the calling thread. Its pointers are valid only during that call. */
+rankcast_status rankcast_list_installed_components(const char* output_path, void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data);
+
+/* Needs no network. Returns RANKCAST_NOT_FOUND if name is not installed. */
+rankcast_status rankcast_uninstall_component(const char* output_path, const char* name);
 
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);
@@ -216,8 +234,12 @@ const char* rankcast_get_displaced_path(const rankcast_fetch* fetch, size_t inde
 /* The same for Outcome::damaged_paths. */
 const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index);
 
-/* The same for the files that the calling thread's last recovery or commit has displaced. */
+/* The same for the files that the calling thread's last recovery, commit or uninstall has displaced. */
 const char* rankcast_get_last_displaced_path(size_t index);
+
+/* Returns Outcome::later_version_name, or NULL if that is empty and while the fetch runs. It is valid until
+ * rankcast_destroy_fetch(). */
+const char* rankcast_get_later_version_name(const rankcast_fetch* fetch);
 
 rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics);
 rankcast_status rankcast_get_path_details(const rankcast_fetch* fetch, size_t path_index,

@@ -29,9 +29,14 @@ uint64_t parse_sequence_number(std::string_view file_name) {
   return sequence_number;
 }
 
-/// It shows which channel has installed a product of state format 1.
-std::filesystem::path get_first_record_path(const std::filesystem::path& directory, const std::string& name) {
-  return directory / ("first-" + get_file_prefix(name));
+/// Start the name of the first record of a channel that release 0.5.0 or later has replaced, and of the first
+/// that an earlier release has. They show which channel has installed a version before an upgrade.
+constexpr const char* kUpgradeRecordPrefix = "upgrade-";
+constexpr const char* kFirstRecordPrefix = "first-";
+
+std::filesystem::path get_earlier_record_path(const std::filesystem::path& directory, const char* prefix,
+                                              const std::string& name) {
+  return directory / (prefix + get_file_prefix(name));
 }
 
 Result<> write_record_file(FileSystem& file_system, const std::filesystem::path& directory,
@@ -136,14 +141,19 @@ Result<std::vector<NameRecord>> load_intact_channel_records(
   return std::move(files->records);
 }
 
-std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
-                                                          const std::filesystem::path& directory,
-                                                          const std::string& name) {
-  const Bytes bytes = read_whole_file(file_system, get_first_record_path(directory, name)).value_or(Bytes());
-  ByteReader reader(bytes);
-  const NameRecord record = read_name_record(reader);
-  const ChannelPointer* pointer = reader.is_valid() ? record.get_channel_pointer() : nullptr;
-  return pointer != nullptr ? std::optional(pointer->target) : std::nullopt;
+std::vector<ContentReference> load_earlier_channel_targets(FileSystem& file_system,
+                                                           const std::filesystem::path& directory,
+                                                           const std::string& name) {
+  std::vector<ContentReference> targets;
+  for (const char* prefix : {kUpgradeRecordPrefix, kFirstRecordPrefix}) {
+    const Bytes bytes =
+        read_whole_file(file_system, get_earlier_record_path(directory, prefix, name)).value_or(Bytes());
+    ByteReader reader(bytes);
+    const NameRecord record = read_name_record(reader);
+    if (const ChannelPointer* pointer = reader.is_valid() ? record.get_channel_pointer() : nullptr)
+      targets.push_back(pointer->target);
+  }
+  return targets;
 }
 
 Result<> save_channel_record(FileSystem& file_system, const std::filesystem::path& directory,
@@ -174,8 +184,8 @@ Result<> save_channel_record(FileSystem& file_system, const std::filesystem::pat
   for (const NameRecord& other : files.records) {
     if (other.signer_key != record.signer_key || other.sequence_number >= record.sequence_number) continue;
     const std::filesystem::path path = directory / get_file_name(other);
-    if (file_system.rename_without_replacing(path, get_first_record_path(directory, record.get_name())) !=
-        true)
+    if (file_system.rename_without_replacing(
+            path, get_earlier_record_path(directory, kUpgradeRecordPrefix, record.get_name())) != true)
       std::ignore = file_system.remove_file(path);
   }
   return {};

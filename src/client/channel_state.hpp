@@ -22,10 +22,10 @@ Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system
 Result<std::vector<NameRecord>> load_intact_channel_records(
     FileSystem& file_system, std::span<const std::filesystem::path> directories, const std::string& name);
 
-/// Returns the target of the first record of `name` that save_channel_record() has replaced.
-std::optional<ContentReference> load_first_channel_target(FileSystem& file_system,
-                                                          const std::filesystem::path& directory,
-                                                          const std::string& name);
+/// Returns the targets that `name` had when this release, or an earlier one, first replaced its record.
+std::vector<ContentReference> load_earlier_channel_targets(FileSystem& file_system,
+                                                           const std::filesystem::path& directory,
+                                                           const std::string& name);
 
 /// Makes `record` durable, and removes the earlier records that the same key has signed. Those of other keys
 /// can belong to another network. The error is ErrorCode::kUnavailable if a damaged record is newer.

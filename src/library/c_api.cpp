@@ -49,7 +49,7 @@ rankcast_progress convert_progress(const Progress& progress) {
 rankcast_options extend_options(const rankcast_options* options) {
   check_argument(options->struct_size == sizeof *options ||
                      options->struct_size == offsetof(rankcast_options, mode) ||
-                     options->struct_size == offsetof(rankcast_options, max_memory_bytes),
+                     options->struct_size == offsetof(rankcast_options, max_memory_bytes) || options->struct_size == offsetof(rankcast_options, keeps_later_version),
                  "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
                  options->struct_size, sizeof *options);
   rankcast_options extended{};
@@ -106,6 +106,16 @@ class LastDisplacedPaths {
   static inline thread_local bool has_paths = false;
 };
 
+/// `operation` returns an Outcome.
+rankcast_status change_output(const auto& operation) {
+  return catch_errors([&] {
+    LastDisplacedPaths::set_paths({});
+    const Outcome outcome = operation();
+    LastDisplacedPaths::set_paths(outcome.displaced_paths);
+    if (outcome.status != Status::kOk) throw Exception(outcome.status, outcome.message);
+  });
+}
+
 const char* get_outcome_path(const rankcast_fetch* fetch, auto list, size_t index) {
   const char* path = nullptr;
   catch_errors([&] {
@@ -134,6 +144,7 @@ Options convert_options(const rankcast_options* given_options) {
   assign_list(options.trusted_key_prefixes, "trusted_key_prefixes", converted.trusted_keys,
               &TrustedKey::name_prefix);
   assign_list(options.path_labels, "path_labels", converted.paths, &Path::label);
+  converted.keeps_later_version = options.keeps_later_version;
   if (options.max_memory_bytes != 0) converted.max_memory_bytes = options.max_memory_bytes;
   if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
   if (options.window_limit_bytes != 0) converted.window_limit_bytes = options.window_limit_bytes;
@@ -181,12 +192,21 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
 }
 
 rankcast_status rankcast_commit_output(const char* output_path) {
+  return client::change_output([&] { return client::commit_output(check_pointer(output_path, "output_path")); });
+}
+
+rankcast_status rankcast_list_installed_components(const char* output_path, void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data) {
   return catch_errors([&] {
-    client::LastDisplacedPaths::set_paths({});
-    const client::Outcome outcome = client::commit_output(check_pointer(output_path, "output_path"));
-    client::LastDisplacedPaths::set_paths(outcome.displaced_paths);
-    if (outcome.status != client::Status::kOk) throw client::Exception(outcome.status, outcome.message);
+    client::check_argument(on_component != nullptr, "on_component is NULL");
+    for (const auto& component : client::list_installed_components(check_pointer(output_path, "output_path"))) {
+      const rankcast_installed_component converted{component.name.c_str(), component.version_name.c_str(), component.channel.c_str(), component.has_statement, component.priority, component.size_bytes, component.overridden_count};
+      on_component(user_data, &converted);
+    }
   });
+}
+
+rankcast_status rankcast_uninstall_component(const char* output_path, const char* name) {
+  return client::change_output([&] { return client::uninstall_component(check_pointer(output_path, "output_path"), check_pointer(name, "name")); });
 }
 
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
@@ -308,6 +328,15 @@ const char* rankcast_get_damaged_path(const rankcast_fetch* fetch, size_t index)
 
 const char* rankcast_get_last_displaced_path(size_t index) {
   return client::LastDisplacedPaths::find_path(index);
+}
+
+const char* rankcast_get_later_version_name(const rankcast_fetch* fetch) {
+  const char* name = nullptr;
+  catch_errors([&] {
+    const client::Outcome* outcome = check_pointer(fetch, "fetch")->find_outcome();
+    if (outcome != nullptr && !outcome->later_version_name.empty()) name = outcome->later_version_name.c_str();
+  });
+  return name;
 }
 
 rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics) {

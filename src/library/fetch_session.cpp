@@ -107,7 +107,7 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
     wait_lock_ = StateDirectory::lock_waiting_fetch(file_system_, changed_output_path_);
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
-    if (!changed_output_path_.empty() && is_staged_version_replaced(&manifest, sequence_number, std::nullopt))
+    if (!changed_output_path_.empty() && check_staged_publications(&manifest, sequence_number, std::nullopt))
       std::ignore =
           remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
   };
@@ -130,7 +130,8 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
                           .requested_name = requested_name,
                           .displaced_paths = &displaced_paths_,
                           .defers_commit = options.mode == Mode::kStage,
-                          .channel_directories = list_channel_directories(file_system_, options),
+                          .later_version_name = options.keeps_later_version ? &later_version_name_ : nullptr,
+ .channel_directories = list_channel_directories(file_system_, options),
                           .get_confirmed_record = [this] {
                             const FetchNode& node = connection_->get_node();
                             return std::pair(node.get_manifest()->name,
@@ -168,14 +169,20 @@ FetchSession::~FetchSession() try {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
-bool FetchSession::is_staged_version_replaced(const Manifest* manifest, uint64_t sequence_number,
+bool FetchSession::check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
                                               const std::optional<ContentReference>& withdrawn) {
-  const std::optional<ContentReference> staged = read_staged_version(file_system_, changed_output_path_);
-  // An outdated router can have an earlier build of the name, or the withdrawal of one.
-  if (!staged || sequence_number < read_staged_sequence_number(file_system_, changed_output_path_))
-    return false;
-  return (withdrawn && withdrawn->name == staged->name && (!withdrawn->content_id || withdrawn == staged)) ||
-         (manifest != nullptr && manifest->name == staged->name && get_reference(*manifest) != staged);
+  bool is_replaced = false;
+  for (const StagedPublication& staged : list_staged_publications(file_system_, changed_output_path_)) {
+    const ContentReference& version = staged.version;
+    // An outdated router can have an earlier build of the name, or the withdrawal of one.
+    const bool is_obsolete = sequence_number >= staged.sequence_number &&
+         ((withdrawn && withdrawn->name == version.name && (!withdrawn->content_id || withdrawn == version)) ||
+         (manifest != nullptr && manifest->name == version.name && get_reference(*manifest) != version));
+    is_replaced |= is_obsolete && !staged.is_parked;
+    if (!is_obsolete || !staged.is_parked) continue;
+    if (const auto path = find_withdrawal_path(file_system_, staged.directory)) create_withdrawal_file(file_system_, *path);
+  }
+  return is_replaced;
 }
 
 void FetchSession::check_staged_version(const FetchNode& node) {
@@ -185,13 +192,13 @@ void FetchSession::check_staged_version(const FetchNode& node) {
   // The resolver has then accepted the withdrawal, whose number is unknown if its signer is not trusted.
   const bool is_denied = !is_successful && node.get_result()->error().code == ErrorCode::kNotFound &&
                          !node.get_resolution().manifest;
-  if (is_staged_version_replaced(node.get_resolution().manifest.get(),
+  if (check_staged_publications(node.get_resolution().manifest.get(),
                                  is_denied ? UINT64_MAX : node.get_resolution().sequence_number,
                                  node.find_withdrawn_reference())) {
     // The next fetch resumes an unfinished download of the new build.
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
                                                                        : RemovalScope::kStagingRecords;
-  } else if (is_successful && mode_ == Mode::kInstall &&
+  } else if (is_successful && mode_ == Mode::kInstall && later_version_name_.empty() &&
              has_staged_source(file_system_, changed_output_path_)) {
     obsolete_scope_ = RemovalScope::kStagedVersion;
   }
@@ -204,7 +211,7 @@ void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
   const auto withdrawn = node.find_withdrawn_reference();
   const std::tuple records(resolution.manifest, withdrawn, resolution.sequence_number);
   if (records == checked_records_) return;
-  if (!is_staged_version_replaced(resolution.manifest.get(), resolution.sequence_number, withdrawn) ||
+  if (!check_staged_publications(resolution.manifest.get(), resolution.sequence_number, withdrawn) ||
       remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
     checked_records_ = records;
 }
@@ -227,7 +234,7 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
     reports_displaced_paths_ = true;
   }
   const std::string differences = verification_.describe_differences();
-  if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_};
+  if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_, .later_version_name = later_version_name_};
   Outcome outcome{Status::kMismatch,
                   fmt::format("the output differs from {}{}", node.get_manifest()->name, differences)};
   for (const DamagedEntry& entry : verification_.damaged_entries) outcome.damaged_paths.push_back(entry.path);

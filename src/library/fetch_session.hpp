@@ -40,8 +40,9 @@ class FetchSession {
   void check_staged_version(const FetchNode& node);
   void check_staged_version_during_wait(const FetchNode& node);
 
-  /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again.
-  bool is_staged_version_replaced(const Manifest* manifest, uint64_t sequence_number,
+  /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again. It
+  /// marks each parked version for which that holds as withdrawn.
+  bool check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
                                   const std::optional<ContentReference>& withdrawn);
 
   TimePoint start_time_ = get_current_time();
@@ -50,6 +51,7 @@ class FetchSession {
   ThreadPoolExecutor executor_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
+  std::string later_version_name_;
   bool reports_displaced_paths_ = false;  ///< The destructor then clears their log.
   Mode mode_ = Mode::kInstall;
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.

@@ -3,9 +3,11 @@
 #include "library/exception.hpp"
 #include "runtime/platform.hpp"
 #include "update/displacement_log.hpp"
+#include "update/overridden_files.hpp"
 #include "update/recovery.hpp"
 #include "update/staged_commit.hpp"
 #include "update/staging_removal.hpp"
+#include "update/uninstallation.hpp"
 
 namespace rankcast::client {
 
@@ -35,6 +37,34 @@ Recovery recover_output(const std::filesystem::path& output_path) {
   RecoveryReport report = unwrap_result(rankcast::recover_output(file_system, path));
   return {static_cast<RecoveryAction>(report.action),
           take_displaced_paths(file_system, path, std::move(report.displaced_paths))};
+}
+
+std::vector<InstalledComponent> list_installed_components(const std::filesystem::path& output_path) {
+  FileSystem& file_system = get_platform().get_file_system();
+  const std::filesystem::path path = remove_trailing_separator(resolve_output_path(output_path));
+  if (!unwrap_result(file_system.get_status(path)).value_or(FileStatus()).is_directory) return {};
+  const std::vector<VersionRecord> records = unwrap_result(read_version_records(file_system, path));
+  std::vector<InstalledComponent> components;
+  for (const auto& [provenance, files, retired_directories] : records) {
+    components.push_back({.name = get_installed_name(provenance), .version_name = provenance.version_name,
+                          .channel = provenance.requested_name == provenance.version_name ? "" : provenance.requested_name,
+                          .has_statement = provenance.statement.has_value(),
+                          .priority = provenance.statement ? provenance.statement->priority : 0,
+                          .size_bytes = files.get_stream_size()});
+    for (const TreeEntry& entry : files.get_entries())
+      components.back().overridden_count += is_file_overridden(provenance, files, entry, records) ? 1 : 0;
+  }
+  std::ranges::sort(components, {}, [](const InstalledComponent& component) { return std::tie(component.priority, component.name); });
+  return components;
+}
+
+Outcome uninstall_component(const std::filesystem::path& output_path, const std::string& name) try {
+  FileSystem& file_system = get_platform().get_file_system();
+  const std::filesystem::path path = remove_trailing_separator(resolve_output_path(output_path));
+  auto displaced_paths = unwrap_result(uninstall_version(file_system, path, name));
+  return {.displaced_paths = take_displaced_paths(file_system, path, std::move(displaced_paths))};
+} catch (const Exception& error) {
+  return {error.get_status(), error.what()};
 }
 
 void discard_partial_fetch(const std::filesystem::path& output_path) {

@@ -49,7 +49,26 @@ Result<bool> is_compressible(const SourceTree& file) {
   return saved_bytes > 0;
 }
 
+VersionDescription describe_tree_version(const Pack& pack, const TreeFooter& footer, const TreeIndex& index) {
+  return {pack.content->name, !index.file_hash, footer.statement, hash_file_table(index.files),
+          identify_version(index).hash, index.files};
+}
+
 }  // namespace
+
+Result<VersionDescription> fetch_version_description(const BaseOptions& options) {
+  VersionDescription description{options.pack.content->name};
+  if (options.pack.content->format != ContentFormat::kTree) return description;
+  const auto describe_tree = [&](RemoteTree& tree, const DiskTasks::Completion& completion) {
+    description = describe_tree_version(options.pack, tree.get_footer(), tree.get_index());
+    tree.fetch_stream({}, {}, completion);
+  };
+  return run_tree_step(options, describe_tree).map([&] { return description; });
+}
+
+VersionDescription BaseVersion::describe_version() const {
+  return describe_tree_version(get_pack(), footer, index);
+}
 
 bool has_equal_entry(const FileTable& files, const FileTable& entry_table, const TreeEntry& entry) {
   const std::optional<size_t> index = files.find_entry(entry.get_path());

@@ -22,6 +22,19 @@ struct BaseOptions {
 /// Returns whether `files` has the path and the content of `entry`, which belongs to `entry_table`.
 bool has_equal_entry(const FileTable& files, const FileTable& entry_table, const TreeEntry& entry);
 
+/// What the statement of a later version needs of a published one.
+struct VersionDescription {
+  std::string name;
+  bool is_directory = false;
+  std::optional<ComponentStatement> statement;
+  ShortHash table_hash{};    ///< See hash_file_table().
+  ShortHash version_hash{};  ///< See VersionIdentity.
+  FileTable files;
+};
+
+/// Fetches only the index.
+Result<VersionDescription> fetch_version_description(const BaseOptions& options);
+
 class BaseVersion {
  public:
   /// Fetches the index, the layout and the chunk pages of a tree, or all of a plain file.
@@ -31,6 +44,7 @@ class BaseVersion {
   /// Returns a reader of `ranges` of the stream, which are sorted and disjoint.
   [[nodiscard]] Result<StreamReader> fetch_ranges(std::span<const ByteRange> ranges) const;
 
+  [[nodiscard]] VersionDescription describe_version() const;
   [[nodiscard]] const Pack& get_pack() const { return options_.pack; }
   [[nodiscard]] const Manifest& get_manifest() const { return *options_.pack.content; }
   [[nodiscard]] bool is_tree() const { return get_manifest().format == ContentFormat::kTree; }

@@ -1,12 +1,27 @@
 #include "packer/source_listing.hpp"
 
+#include <fnmatch.h>
+
 #include "packer/portable_names.hpp"
+#include "update/overridden_files.hpp"
 
 namespace rankcast {
 namespace {
 
 tl::unexpected<Error> make_path_error(const std::filesystem::path& path, std::string_view reason) {
   return make_error(ErrorCode::kInvalidArgument, "{} {}", path.string(), reason);
+}
+
+/// A pattern without a slash matches a name at any depth. One that ends with a slash matches only directories.
+bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root, const std::string& path, std::string pattern) {
+  const bool needs_directory = pattern.ends_with('/');
+  if (needs_directory) pattern.pop_back();
+  const bool is_anchored = pattern.find('/') != std::string::npos;
+  if (pattern.starts_with("./")) pattern.erase(0, 1);
+  if (pattern.starts_with('/')) pattern.erase(0, 1);
+  const std::string subject = is_anchored ? path : path.substr(path.rfind('/') + 1);
+  return fnmatch(pattern.c_str(), subject.c_str(), FNM_PATHNAME) == 0 &&
+         (!needs_directory || file_system.get_link_status(root / path).value_or(std::nullopt).value_or(FileStatus()).is_directory);
 }
 
 Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
@@ -35,14 +50,23 @@ Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::f
 
 }  // namespace
 
-Result<FileTable> list_source_directory(FileSystem& file_system, const std::filesystem::path& root) {
+Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root, std::span<const std::string> excluded_patterns) {
+  SourceListing listing;
   std::vector<EntryDescription> entries;
   std::vector<std::string> prefixes{""};
   while (!prefixes.empty()) {
     const std::string prefix = std::move(prefixes.back());
     prefixes.pop_back();
-    const auto names = file_system.list_directory(root / prefix);
+    auto names = file_system.list_directory(root / prefix);
     RANKCAST_RETURN_IF_ERROR(names);
+    std::erase_if(*names, [&](const std::string& name) {
+      const std::string path = prefix + name;
+      // The source can be an installation.
+      const bool is_excluded = path == kPortableRecordsName || path == kOverriddenDirectoryName ||
+          std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) { return matches_pattern(file_system, root, path, pattern); });
+      if (is_excluded) listing.excluded_paths.push_back(path);
+      return is_excluded;
+    });
     RANKCAST_RETURN_IF_ERROR(check_portable_names(root / prefix, *names));
     for (const std::string& name : *names) {
       Result<EntryDescription> entry = read_source_entry(file_system, root, prefix + name);
@@ -55,9 +79,9 @@ Result<FileTable> list_source_directory(FileSystem& file_system, const std::file
     }
   }
   std::ranges::sort(entries, {}, &EntryDescription::path);
-  FileTable table;
-  for (const EntryDescription& entry : entries) table.add_entry(entry);
-  return table;
+  std::ranges::sort(listing.excluded_paths);
+  for (const EntryDescription& entry : entries) listing.files.add_entry(entry);
+  return listing;
 }
 
 }  // namespace rankcast

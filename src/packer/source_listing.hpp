@@ -5,7 +5,12 @@
 
 namespace rankcast {
 
-/// The result has no hashes. It follows no symbolic link under `root`.
-Result<FileTable> list_source_directory(FileSystem& file_system, const std::filesystem::path& root);
+struct SourceListing {
+  FileTable files;  ///< It has no hashes.
+  std::vector<std::string> excluded_paths;  ///< Without the entries of an excluded directory.
+};
+
+/// It follows no symbolic link under `root`. For `excluded_patterns`, see docs/updates.md.
+Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root, std::span<const std::string> excluded_patterns);
 
 }  // namespace rankcast

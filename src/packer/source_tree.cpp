@@ -121,7 +121,7 @@ Result<> SourceTree::read_verified_stream(EntryReader& reader, uint64_t stream_o
 }
 
 Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesystem::path& root,
-                                    size_t thread_count, PackProgress& progress) {
+                                    size_t thread_count, PackProgress& progress, std::span<const std::string> excluded_patterns) {
   const auto status = file_system.get_status(root);
   RANKCAST_RETURN_IF_ERROR(status);
   SourceTree tree{.file_system = &file_system, .root = root};
@@ -129,9 +129,10 @@ Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesyst
     tree.files.add_entry({.path = "file", .size_bytes = (*status)->size_bytes});
     tree.file_hash.emplace();
   } else {
-    Result<FileTable> files = list_source_directory(file_system, root);
-    RANKCAST_RETURN_IF_ERROR(files);
-    tree.files = std::move(*files);
+    Result<SourceListing> listing = list_source_directory(file_system, root, excluded_patterns);
+    RANKCAST_RETURN_IF_ERROR(listing);
+    tree.files = std::move(listing->files);
+    tree.excluded_paths = std::move(listing->excluded_paths);
   }
   const Result<Digest> initial_statuses = hash_file_statuses(tree);
   RANKCAST_RETURN_IF_ERROR(initial_statuses);

@@ -35,6 +35,7 @@ struct SourceTree {
   FileTable files;
   ChunkTable chunks;
   std::optional<Digest> file_hash;  ///< Set if `root` is a file.
+  std::vector<std::string> excluded_paths;
 
   [[nodiscard]] std::filesystem::path get_path(const TreeEntry& entry) const {
     return file_hash ? root : root / entry.get_path();
@@ -49,6 +50,6 @@ struct SourceTree {
 
 /// Reads all of `root`. A path that some client could not install is an ErrorCode::kInvalidArgument.
 Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesystem::path& root,
-                                    size_t thread_count, PackProgress& progress);
+                                    size_t thread_count, PackProgress& progress, std::span<const std::string> excluded_patterns = {});
 
 }  // namespace rankcast

@@ -186,6 +186,7 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
                                    {offset, writer.get_size() - offset},
                                    estimate_changed_bytes(source.files, base->index.files)});
   }
+  tree.deltas = preload_plan.deltas;
   RANKCAST_RETURN_IF_ERROR(write_index(index, delta_bases, writer, footer));
   if (!bases.empty() || options.key)
     RANKCAST_RETURN_IF_ERROR(
@@ -205,7 +206,8 @@ Result<PackedTree> pack_tree(const SourceTree& source, std::span<const BaseVersi
       write_chunk_pages(source.chunks.get_chunks(), plan.layout, options.thread_count, writer));
   const Result<ByteRange> layout_frame = writer.write_frame(encode_pack_layout(plan.layout));
   RANKCAST_RETURN_IF_ERROR(layout_frame);
-  PackedTree tree{{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges)},
+  PackedTree tree{{.referenced_contents = list_referenced_contents(plan.layout, plan.referenced_ranges),
+                   .statement = options.statement},
                   {.files = source.files, .file_hash = source.file_hash, .layout_frame = *layout_frame}};
   RANKCAST_RETURN_IF_ERROR(write_update(source, bases, plan, options, writer, tree, progress));
   tree.layout = std::move(plan.layout);

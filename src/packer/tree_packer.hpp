@@ -9,12 +9,14 @@ struct PackOptions {
   size_t thread_count = 1;
   int compression_level = 9;  ///< The zstd level of the pack.
   std::optional<ReleaseKey> key;
+  std::optional<ComponentStatement> statement;
 };
 
 struct PackedTree {
   TreeFooter footer;
   TreeIndex index;
   PackLayout layout;
+  std::vector<BaseDelta> deltas;
 };
 
 /// Writes the content to `output`. It references the packs of the first base, and has a delta from each base.

@@ -1,4 +1,6 @@
 // The C API, as a wrapper of the C++ API. No exception leaves this file.
+#include <cstring>
+
 #include "library/c_boundary.hpp"
 #include "rankcast/publish.h"
 #include "rankcast/publish.hpp"
@@ -16,13 +18,17 @@ struct rankcast_publisher : studio::Publisher {
 
 namespace {
 
+/// A program that was compiled with an earlier header has only `earlier_size_bytes` of the fields.
 template <class Struct>
-const Struct& check_struct(const Struct* pointer, const char* parameter_name) {
+Struct check_struct(const Struct* pointer, const char* parameter_name,
+                    size_t earlier_size_bytes = sizeof(Struct)) {
   const size_t size_bytes = check_pointer(pointer, parameter_name)->struct_size;
-  check_argument(size_bytes == sizeof(Struct),
+  check_argument(size_bytes == sizeof(Struct) || size_bytes == earlier_size_bytes,
                  "{}->struct_size is {}, but this library expects {}; use the initializer macro",
                  parameter_name, size_bytes, sizeof(Struct));
-  return *pointer;
+  Struct extended{};
+  std::memcpy(&extended, pointer, size_bytes);
+  return extended;
 }
 
 studio::Options convert_publisher_options(const rankcast_publisher_options& options) {
@@ -46,14 +52,20 @@ studio::Options convert_publisher_options(const rankcast_publisher_options& opti
   return converted;
 }
 
-studio::Request convert_request(const rankcast_publish_request& request) {
+studio::Request convert_request(const rankcast_publish_request* given_request) {
+  const auto request = check_struct(given_request, "request", offsetof(rankcast_publish_request, product));
   return {.source_path = check_pointer(request.source_path, "source_path"),
           .name = check_pointer(request.name, "name"),
           .base_names = convert_list(request.base_names),
           .is_embargoed = request.is_embargoed,
           .compression_level =
               request.compression_level == 0 ? std::nullopt : std::optional(request.compression_level),
-          .trusted_key_files = convert_list(request.trusted_key_files)};
+          .trusted_key_files = convert_list(request.trusted_key_files),
+          .product = convert_optional_text(request.product),
+          .component = convert_optional_text(request.component),
+          .adopted_names = convert_list(request.adopted_names),
+          .priority = request.priority == nullptr ? std::nullopt : std::optional(*request.priority),
+ .excluded_patterns = convert_list(request.excluded_patterns)};
 }
 
 std::optional<std::chrono::system_clock::time_point> convert_release_time(uint64_t release_time_us) {
@@ -89,7 +101,7 @@ rankcast_status rankcast_publish_version(const rankcast_publisher* publisher,
   return catch_errors([&] {
     const studio::Publication result =
         check_pointer(publisher, "publisher")
-            ->publish_version(convert_request(check_struct(request, "request")));
+            ->publish_version(convert_request(request));
     if (publication == nullptr) return;
     *publication = {.size_bytes = result.size_bytes,
                     .stored_bytes = result.stored_bytes,
@@ -133,6 +145,18 @@ rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publis
         check_pointer(publisher, "publisher")
             ->set_channel_at_release(check_pointer(channel, "channel"), check_pointer(name, "name"));
     if (channel_version != nullptr) *channel_version = version;
+  });
+}
+
+rankcast_status rankcast_preview_version(const rankcast_publisher* publisher, const rankcast_publish_request* request, void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data) {
+  return catch_errors([&] {
+    check_argument(on_update != nullptr, "on_update is NULL");
+    for (const auto& update : check_pointer(publisher, "publisher")->preview_version(convert_request(request))) {
+      std::vector<const char*> deleted_paths(update.deleted_paths.size() + 1);
+      std::ranges::transform(update.deleted_paths, deleted_paths.begin(), &std::string::c_str);
+      const rankcast_update_preview converted{update.installed_name.c_str(), update.is_replaced, update.download_bytes, deleted_paths.data()};
+      on_update(user_data, &converted);
+    }
   });
 }
 

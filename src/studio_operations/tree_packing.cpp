@@ -42,25 +42,28 @@ ContentFetcher make_content_fetcher(const OutputFetcher& fetcher, const ContentR
 
 /// The result has no key if it is under the embargo of another key.
 Result<Pack> resolve_base_pack(const OutputFetcher& fetcher, const std::string& name,
-                               const PrivateKey& private_key) {
+                               const PrivateKey& private_key, std::string_view option_name = "--base") {
   const auto manifest =
       fetcher.fetch_content(name, [](Executor& /*executor*/) { return std::make_shared<EmptyOutput>(); });
-  if (!manifest) return make_error(manifest.error().code, "cannot read --base: {}", manifest.error().message);
+  if (!manifest)
+    return make_error(manifest.error().code, "cannot read {}: {}", option_name, manifest.error().message);
   return Pack{*manifest, find_release_key(**manifest, private_key)};
 }
 
-Result<BaseOptions> make_base_options(const OutputFetcher& fetcher, const Pack& pack) {
+Result<BaseOptions> make_base_options(const OutputFetcher& fetcher, const Pack& pack,
+                                      std::string_view option_name = "--base") {
   if (pack.content->embargo && !pack.key) {
-    return make_error(ErrorCode::kUntrusted, "--base {} is under the embargo of another --key",
+    return make_error(ErrorCode::kUntrusted, "{} {} is under the embargo of another --key", option_name,
                       pack.content->name);
   }
   return BaseOptions{pack, make_content_fetcher(fetcher, get_reference(*pack.content))};
 }
 
 Result<BaseOptions> resolve_base(const OutputFetcher& fetcher, const std::string& name,
-                                 const PrivateKey& private_key) {
-  return resolve_base_pack(fetcher, name, private_key)
-      .and_then(std::bind_front(make_base_options, std::cref(fetcher)));
+                                 const PrivateKey& private_key, std::string_view option_name = "--base") {
+  return resolve_base_pack(fetcher, name, private_key, option_name).and_then([&](const Pack& pack) {
+    return make_base_options(fetcher, pack, option_name);
+  });
 }
 
 std::vector<Manifest> list_alias_contents(const TreeFooter& footer, std::span<const Manifest> dependencies) {
@@ -91,13 +94,14 @@ void continue_publication(const Manifest& published, PublisherOptions& options) 
 
 /// Hashes everything that the content and its aliases depend on.
 Digest hash_pack_inputs(const SourceTree& source, std::span<const BaseVersion> bases,
-                        std::span<const Manifest> dependencies, int compression_level) {
+                        std::span<const Manifest> dependencies, const PackOptions& options) {
   Bytes inputs = encode_tree_index({.files = source.files, .file_hash = source.file_hash});
   ByteWriter writer(inputs);
-  writer.write_varint(compression_level);
+  writer.write_varint(options.compression_level);
   writer.write_varint(bases.size());
   for (const BaseVersion& base : bases) writer.write_bytes(base.get_manifest().content_id.bytes);
   for (const Manifest& dependency : dependencies) writer.write_bytes(dependency.content_id.bytes);
+  if (options.statement) write_component_statement(writer, *options.statement);
   return compute_sha256(inputs);
 }
 
@@ -191,7 +195,21 @@ FetchedBases fetch_bases(const TreeArguments& arguments, const PublisherContext&
   return result;
 }
 
-PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+std::vector<VersionDescription> fetch_adopted_versions(const TreeArguments& arguments,
+                                                       const OutputFetcher& fetcher,
+                                                       const PrivateKey& private_key) {
+  std::vector<VersionDescription> versions;
+  for (const std::string& name : arguments.component.adopted_names) {
+    const Result<VersionDescription> version =
+        resolve_base(fetcher, name, private_key, "--adopt").and_then(fetch_version_description);
+    versions.push_back(get_or_throw(version));
+  }
+  return versions;
+}
+
+enum class PackPurpose : uint8_t { kPublish, kPreview };
+
+PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                         const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
@@ -201,12 +219,17 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       std::bind_front(fetch_version, std::ref(file_system), temporary_directory, std::ref(progress));
   const FetchedBases fetched_bases = fetch_bases(arguments, context, fetcher, fetch_base);
   const std::vector<BaseVersion>& bases = fetched_bases.versions;
+  std::vector<VersionDescription> base_descriptions;
+  std::ranges::transform(bases, std::back_inserter(base_descriptions), &BaseVersion::describe_version);
+  const std::vector<VersionDescription> adopted_versions = fetch_adopted_versions(arguments, fetcher, context.private_key);
+  if (arguments.component.is_stated())
+    pack_options.statement = get_or_throw(make_component_statement(arguments.component, base_descriptions, adopted_versions));
   SourceTree source =
-      get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress));
+      get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress, arguments.excluded_patterns));
   const std::vector<Manifest> dependencies = list_dependencies(context, fetched_bases.manifests);
   NameChangeRequest lookup_request = make_lookup_request(options.name, context.private_key);
   lookup_request.proposer_options.precedes_publish = true;
-  const NameChangeOutcome lookup = arguments.is_embargoed || !bases.empty()
+  const NameChangeOutcome lookup = purpose == PackPurpose::kPublish && (arguments.is_embargoed || !bases.empty())
                                        ? run_name_change(context, lookup_request)
                                        : NameChangeOutcome();
   const RecordSet& records = lookup.records;
@@ -217,22 +240,32 @@ PackedSource run_packer(const TreeArguments& arguments, const std::filesystem::p
       return find_withdrawal_time(current_records) == withdrawal_time;
     };
     options.embargo_salt = make_embargo_salt(
-        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options.compression_level),
-        withdrawal_time);
+        options.private_key, hash_pack_inputs(source, bases, dependencies, pack_options), withdrawal_time);
     pack_options.key = derive_release_key(options.private_key, options.name, *options.embargo_salt);
   }
   if (const auto published = records.find_manifest({options.name})) continue_publication(*published, options);
   options.format = ContentFormat::kTree;
   options.source_path = temporary_directory / "content";
   const auto file = get_or_throw(file_system.open_file(options.source_path, OpenMode::kReadWriteOrCreate));
-  auto [footer, index, layout] = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  PackedTree tree = get_or_throw(pack_tree(source, bases, pack_options, *file, progress));
+  auto& [footer, index, layout, deltas] = tree;
   RollbackPacker rollbacks(file_system, temporary_directory, progress);
-  for (const BaseVersion& base : bases) rollbacks.add_delta(make_delta_version(source), index, base);
+  for (const BaseVersion& base : bases) {
+    if (purpose == PackPurpose::kPublish) rollbacks.add_delta(make_delta_version(source), index, base);
+  }
   PackedSource packed{
       summarize_tree(source.files, source.file_hash),   footer.update_offset,
       list_alias_contents(footer, dependencies),        rollbacks.take_deltas(),
       describe_lineage(index, pack_options.key, bases), find_link_beside_windows_program(source.files)};
   std::ranges::transform(fetched_bases.manifests, std::back_inserter(packed.required_bases), get_reference);
+  packed.statement = footer.statement;
+  if (footer.statement)
+    packed.unadopted_base_names = list_unadopted_bases(*footer.statement, base_descriptions);
+  if (purpose == PackPurpose::kPreview) {
+    base_descriptions.insert(base_descriptions.end(), adopted_versions.begin(), adopted_versions.end());
+    packed.preview = preview_tree(tree, get_or_throw(file->get_status()).size_bytes, base_descriptions);
+    packed.preview->excluded_paths = source.excluded_paths;
+  }
   packed.unreadable_bases = fetched_bases.unreadable_manifests;
   options.repair_source = make_repair_source(std::move(source), std::move(layout), arguments);
   return packed;
@@ -311,8 +344,14 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
     return fetch_version(file_system, temporary_directory, progress, std::move(base_options), 0);
   });
   const TreeIndex& index = version.index;
+  const std::optional<ComponentStatement>& statement = version.footer.statement;
+  if (statement && !arguments.component.agrees_with_statement(*statement)) {
+    warning = fmt::format("{} is published as the component {} with priority {}", options.name,
+                          statement->get_name(), statement->priority);
+    return std::nullopt;
+  }
   SourceTree source =
-      get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress));
+      get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress, arguments.excluded_patterns));
   if (source.file_hash != index.file_hash ||
       (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
     return std::nullopt;
@@ -332,9 +371,13 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   continue_publication(manifest, options);
   options.is_alias = true;
   options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
-  return PackedSource{summarize_tree(index.files, index.file_hash), version.footer.update_offset,
-                      list_referenced_contents(version.layout, version.plan.referenced_ranges),
-                      rollbacks.take_deltas(), describe_lineage(index, version.get_pack().key, bases)};
+  return PackedSource{
+      .summary = summarize_tree(index.files, index.file_hash),
+      .update_offset = version.footer.update_offset,
+      .alias_contents = list_referenced_contents(version.layout, version.plan.referenced_ranges),
+      .rollbacks = rollbacks.take_deltas(),
+      .lineage = describe_lineage(index, version.get_pack().key, bases),
+      .statement = statement};
 }
 
 template <class Function>
@@ -361,7 +404,13 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(arguments, temporary_directory, context.copy_without_handlers(), progress, options);
+    return run_packer(PackPurpose::kPublish, arguments, temporary_directory, context.copy_without_handlers(), progress, options);
+  });
+}
+
+PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory, const PublisherContext& context, PublisherOptions options) {
+  return run_with_pack_progress(context, [&](PackProgress& progress) {
+    return run_packer(PackPurpose::kPreview, arguments, temporary_directory, context.copy_without_handlers(), progress, options);
   });
 }
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "origin_client/publisher_node.hpp"
-#include "packer/tree_packer.hpp"
+#include "packer/component_arguments.hpp"
+#include "packer/update_preview.hpp"
 #include "studio_operations/waypoint_records.hpp"
 
 namespace rankcast {
@@ -14,6 +15,8 @@ struct TreeArguments {
   std::vector<std::string> trust_specifications;
   std::optional<int> compression_level;
   bool is_embargoed = false;
+  ComponentArguments component;
+  std::vector<std::string> excluded_patterns;
 };
 
 /// A rollback delta in the temporary directory.
@@ -33,6 +36,9 @@ struct PackedSource {
   std::optional<std::string> uninstallable_link_path;  ///< On Windows.
   std::vector<ContentReference> required_bases;        ///< They must still be published at the vote.
   std::vector<Manifest> unreadable_bases;  ///< Under the embargo of an earlier key, so they have no deltas.
+  std::optional<ComponentStatement> statement;
+  std::vector<std::string> unadopted_base_names;  ///< See list_unadopted_bases().
+  std::optional<VersionPreview> preview;
 };
 
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);
@@ -40,6 +46,9 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 /// Packs `options.source_path` into `temporary_directory`, and makes `options` publish the result.
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options);
+
+/// Like pack_source(), but it changes no name and packs no rollback. The result has a preview.
+PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory, const PublisherContext& context, PublisherOptions options);
 
 /// If `options.name` is published with the files of `options.source_path`, makes `options` sign
 /// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it

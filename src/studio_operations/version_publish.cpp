@@ -193,6 +193,31 @@ void remove_deltas_if_cancelled(const PublisherContext& context, const Manifest&
                                      version.name, error.what()));
 }
 
+void warn_about_tree(const PublisherContext& context, const std::string& name, const PackedSource& tree) {
+    if (tree.uninstallable_link_path) {
+      context.handle_warning(
+          fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
+                      name, *tree.uninstallable_link_path));
+    }
+    for (const Manifest& base : tree.unreadable_bases) {
+      context.handle_warning(
+          fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
+                      "bases; after that release, add those from {0} with the same command",
+                      base.name, name));
+    }
+    for (const std::string& base_name : tree.unadopted_base_names) {
+      context.handle_warning(fmt::format(
+          "--base {0} has no statement, so a console that has fetched it by name keeps its files; if "
+          "it is an earlier version of {1}, publish with --adopt {0}",
+          base_name, tree.statement->get_name()));
+    }
+}
+
+bool is_statement_missing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
+  std::error_code error;
+  return !arguments.base_names.empty() && !arguments.component.is_stated() && std::filesystem::is_directory(source_path, error);
+}
+
 PublishOutcome publish_source(const PublisherContext& context, const TreeArguments& arguments,
                               const PublisherOptions& options) {
   const auto upload_tree = [&](const PublisherOptions& tree_options, const PackedSource& tree,
@@ -204,30 +229,23 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
       remove_deltas_if_cancelled(context.copy_for_cleanup(), outcome.manifest);
     return outcome;
   };
+  const ComponentArguments& component = arguments.component;
+  // A repeated publish needs no statement, because it keeps its content.
+  const bool lacks_statement = is_statement_missing(arguments, options.source_path);
   try {
+    if (lacks_statement) throw CommandError(make_missing_component_error(arguments.base_names.front()));
     if (!needs_packing(arguments, options.source_path)) return upload_version(context, options);
     const TemporaryDirectory directory = create_temporary_directory();
     PublisherOptions tree_options = options;
     const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
-    if (tree.uninstallable_link_path) {
-      context.handle_warning(
-          fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
-                      options.name, *tree.uninstallable_link_path));
-    }
-    for (const Manifest& base : tree.unreadable_bases) {
-      context.handle_warning(
-          fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
-                      "bases; after that release, add those from {0} with the same command. If {0} has no "
-                      "public base, consoles that install it must update by a channel",
-                      base.name, options.name));
-    }
+    warn_about_tree(context, options.name, tree);
     return upload_tree(tree_options, tree, directory);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
     const ErrorCode code = error.get_code();
-    const bool may_lack_base =
-        !arguments.base_names.empty() && (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
-    if (!may_lack_base && code != ErrorCode::kConflict) throw;
+    const bool may_lack_base = (!arguments.base_names.empty() || !component.adopted_names.empty()) &&
+                               (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
+    if (!may_lack_base && !lacks_statement && code != ErrorCode::kConflict) throw;
     const TemporaryDirectory directory = create_temporary_directory();
     PublisherOptions tree_options = options;
     const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
@@ -236,6 +254,11 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
                                        tree_options.format == ContentFormat::kTree
                                            ? "; a public --base only adds deltas from and to it"
                                            : ""));
+    if (component.is_stated() && (!tree->statement || !component.adopted_names.empty())) {
+      context.handle_warning(
+          fmt::format("--component and --adopt do not change {}; to apply them, publish it under a new name",
+                      options.name));
+    }
     return upload_tree(tree_options, *tree, directory);
   }
 }
@@ -251,7 +274,33 @@ PublisherOptions make_publisher_options(const PublisherContext& context, const s
           .timeout = context.timeout};
 }
 
+PublisherOptions make_request_options(const PublisherContext& context, const PublishRequest& request) {
+  // The file system reads an empty path as the working directory.
+  if (request.source_path.empty())
+    throw CommandError({ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
+  std::error_code error;
+  const bool is_file = std::filesystem::is_regular_file(request.source_path, error);
+  get_or_throw(check_component_arguments(request.tree.component, !is_file));
+  if (is_file && !request.tree.excluded_patterns.empty())
+    throw CommandError({ErrorCode::kInvalidArgument, "--exclude applies only to a directory"});
+  return make_publisher_options(context, get_or_throw(parse_publishable_name(request.name)), request.source_path);
+}
+
 }  // namespace
+
+PackedSource preview_version(const PublisherContext& context, const PublishRequest& request) {
+  const PublisherOptions options = make_request_options(context, request);
+  if (!needs_packing(request.tree, options.source_path)) {
+    const uint64_t size_bytes = get_or_throw(PosixFileSystem(SyncSupport::kOptional).open_file(options.source_path, OpenMode::kRead).and_then([](const auto& file) { return file->get_status(); })).size_bytes;
+    return {.summary = {size_bytes, 1}, .preview = VersionPreview{size_bytes, size_bytes}};
+  }
+  if (is_statement_missing(request.tree, options.source_path))
+    throw CommandError(make_missing_component_error(request.tree.base_names.front()));
+  const TemporaryDirectory directory = create_temporary_directory();
+  PackedSource tree = preview_source(request.tree, directory.get_path(), context, options);
+  warn_about_tree(context, options.name, tree);
+  return tree;
+}
 
 void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version) {
   const TemporaryDirectory directory = create_temporary_directory();
@@ -279,12 +328,7 @@ void record_bases(const PublisherContext& context, const Manifest& version, std:
 }
 
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request) {
-  // The file system reads an empty path as the working directory.
-  if (request.source_path.empty())
-    throw CommandError(
-        {ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
-  const PublisherOptions options = make_publisher_options(
-      context, get_or_throw(parse_publishable_name(request.name)), request.source_path);
+  const PublisherOptions options = make_request_options(context, request);
   PublishOutcome outcome = publish_source(context, request.tree, options);
   if (!request.tree.base_names.empty())
     outcome.update_bytes = outcome.manifest.size_bytes - outcome.tree->update_offset;

@@ -20,6 +20,9 @@ struct PublishOutcome {
 
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request);
 
+/// Packs the version, but uploads nothing. The result has a preview.
+PackedSource preview_version(const PublisherContext& context, const PublishRequest& request);
+
 /// Publishes the deltas from the public `base` to the published `version`, and back.
 void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version);
 

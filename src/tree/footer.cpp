@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint8_t kTreeFormatVersion = 1;
 constexpr uint8_t kExtensionVersion = 2;
+constexpr uint8_t kStatementVersion = 3;
 
 /// The size of the other fields, and the version.
 constexpr size_t kTrailerBytes = sizeof(uint16_t) + sizeof kTreeFormatVersion;
@@ -38,6 +39,23 @@ Bytes encode_footer_extension(const TreeFooter& footer) {
   write_byte_range(writer, footer.ancestor_frames->list_frame);
   write_byte_range(writer, footer.ancestor_frames->key_frame);
   return append_trailer(std::move(fields), kExtensionVersion);
+}
+
+Bytes encode_footer_statement(const TreeFooter& footer) {
+  if (!footer.statement) return {};
+  Bytes fields;
+  ByteWriter writer(fields);
+  write_component_statement(writer, *footer.statement);
+  return append_trailer(std::move(fields), kStatementVersion);
+}
+
+uint64_t get_last_frame_end(const TreeFooter& footer) {
+  uint64_t end_offset = footer.index_frame.get_end();
+  for (const IndexPatch& patch : footer.index_patches)
+    end_offset = std::max(end_offset, patch.frame.get_end());
+  if (footer.preload_frame) end_offset = std::max(end_offset, footer.preload_frame->get_end());
+  if (footer.ancestor_frames) end_offset = std::max(end_offset, footer.ancestor_frames->key_frame.get_end());
+  return end_offset;
 }
 
 }  // namespace
@@ -85,7 +103,8 @@ Bytes encode_tree_footer(const TreeFooter& footer) {
     write_byte_range(writer, patch.frame);
   }
   if (footer.preload_frame) write_byte_range(writer, *footer.preload_frame);
-  Bytes encoded = encode_footer_extension(footer);
+  Bytes encoded = encode_footer_statement(footer);
+  ByteWriter(encoded).write_bytes(encode_footer_extension(footer));
   ByteWriter(encoded).write_bytes(append_trailer(std::move(bytes), kTreeFormatVersion));
   return encoded;
 }
@@ -106,6 +125,13 @@ Result<TreeFooter> parse_tree_footer(ByteSpan suffix, uint64_t content_size_byte
     ByteReader extension = take_fields(suffix, kExtensionVersion);
     const AncestorFrames frames{read_byte_range(extension), read_byte_range(extension)};
     if (extension.is_valid()) footer.ancestor_frames = frames;
+  }
+  // The same holds between the last frame and the extension, without a statement.
+  if (get_last_frame_end(footer) < suffix_offset + suffix.size() && !suffix.empty() &&
+      suffix.back() == kStatementVersion) {
+    ByteReader fields = take_fields(suffix, kStatementVersion);
+    footer.statement = read_component_statement(fields);
+    if (!fields.is_valid()) reader.set_invalid();
   }
   return accept_tree_part(reader, std::move(footer), "footer");
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tree/byte_range.hpp"
+#include "tree/component_statement.hpp"
 #include "tree/frame.hpp"
 #include "tree/short_hash.hpp"
 
@@ -38,6 +39,9 @@ struct TreeFooter {
 
   /// It needs `preload_frame`, and is encoded where a reader of version 1 does not look.
   std::optional<AncestorFrames> ancestor_frames;
+
+  /// Only a directory has one. It is encoded where releases before 0.5.0 do not look.
+  std::optional<ComponentStatement> statement;
 
   [[nodiscard]] std::optional<ByteRange> find_index_patch(const ShortHash& base_hash) const {
     const auto patch = std::ranges::find(index_patches, base_hash, &IndexPatch::base_hash);

@@ -7,17 +7,11 @@ namespace {
 
 constexpr const char* kMissingTargetReason = "it is a link to a moved directory, whose target is missing";
 
-/// Paths that differ only in case have the same result. It omits the characters outside ASCII.
-std::string reduce_spelling(std::string path) {
-  std::erase_if(path, [](unsigned char byte) { return byte >= 0x80; });
-  return convert_to_lower_case(std::move(path));
-}
-
 /// By size and modification time, which all spellings of an entry share: whether one is not the listed
 /// spelling.
 using Spellings = std::map<std::pair<uint64_t, int64_t>, bool>;
 
-/// The paths of other products with one result of reduce_spelling().
+/// The paths of other components with one result of reduce_spelling().
 struct SimilarPaths {
   std::vector<const TreeEntry*> uninspected_entries;
   Spellings spellings;
@@ -25,11 +19,11 @@ struct SimilarPaths {
 
 class ChangePlanner {
  public:
-  ChangePlanner(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
+  ChangePlanner(FileSystem& file_system, LocalTree& local, const InstalledVersions& installed,
                 CommitPlan& plan)
       : file_system_(&file_system),
         local_(&local),
-        products_(&products),
+        installed_(&installed),
         plan_(&plan),
         files_(&local.get_index().files),
         inspector_(file_system, plan.root) {}
@@ -44,23 +38,6 @@ class ChangePlanner {
   }
 
  private:
-  /// Without a record, the retired paths of the index stand in for it, if the output has a file of the
-  /// product.
-  [[nodiscard]] const FileTable* find_installed_files() const {
-    if (products_->own_product) return &products_->own_product->files;
-    if (keeps_retired_files(*local_, *products_)) return nullptr;
-    for (size_t index = 0; index < files_->get_entries().size(); ++index) {
-      if (is_file_type(local_->get_entry(index).type)) return &local_->get_index().retired_files;
-    }
-    return nullptr;
-  }
-
-  [[nodiscard]] bool is_listed_by_other_product(std::string_view path) const {
-    return std::ranges::any_of(products_->other_products, [&](const ProductRecord& record) {
-      return record.files.find_entry(path).has_value();
-    });
-  }
-
   /// Returns nullopt if `path` is missing. A permanently unreadable file gets a hash that matches nothing.
   Result<std::optional<Removal>> describe_entry(const std::string& path) {
     const std::optional<size_t> path_index = local_->get_index().find_path(path);
@@ -85,12 +62,12 @@ class ChangePlanner {
                    .verified_times = content ? times : get_file_times(**status)};
   }
 
-  /// Returns whether another product lists the existing `path` in another spelling, which the file system
+  /// Returns whether another component lists the existing `path` in another spelling, which the file system
   /// ignores.
-  Result<bool> is_respelled_by_other_product(const std::string& path) {
+  Result<bool> is_respelled_by_other_version(const std::string& path) {
     if (!other_paths_) {
       other_paths_.emplace();
-      for (const ProductRecord& record : products_->other_products) {
+      for (const VersionRecord& record : installed_->others) {
         for (const TreeEntry& entry : record.files.get_entries())
           (*other_paths_)[reduce_spelling(entry.get_path())].uninspected_entries.push_back(&entry);
       }
@@ -150,11 +127,11 @@ class ChangePlanner {
         if (inspector_.get_status(path) == std::nullopt) return make_refusal(path, kMissingTargetReason);
         continue;
       }
-      if (is_listed_by_other_product(path)) continue;
+      if (is_path_listed(installed_->others, path)) continue;
       auto removal = describe_dropped_entry(path, get_listed_content(installed_files, entry));
       RANKCAST_RETURN_IF_ERROR(removal);
       if (!*removal || is_mount_point(**removal)) continue;
-      const Result<bool> is_shared = is_respelled_by_other_product(path);
+      const Result<bool> is_shared = is_respelled_by_other_version(path);
       RANKCAST_RETURN_IF_ERROR(is_shared);
       if (!*is_shared) plan_->removals.push_back(std::move(**removal));
     }
@@ -168,12 +145,13 @@ class ChangePlanner {
       return index && files.get_entries()[*index].type != EntryType::kDirectory;
     };
     for (; !path.empty(); path = get_parent_path(path)) {
-      if (has_file(*files_)) return has_file(products_->own_product->files);
+      if (has_file(*files_))
+        return std::ranges::any_of(installed_->replaced, has_file, &VersionRecord::files);
     }
     return false;
   }
 
-  /// Another product has displaced a file of this one with a directory. The file now displaces its entries.
+  /// Another component has displaced a file of this one with a directory. The file now displaces its entries.
   Result<> add_overriding_paths(const FileTable& other_files) {
     for (const TreeEntry& entry : other_files.get_entries()) {
       const std::string path = entry.get_path();
@@ -190,19 +168,15 @@ class ChangePlanner {
   }
 
   Result<> plan_obsolete_paths() {
-    const bool has_initial_removals = !plan_->removals.empty();
-    if (const FileTable* installed_files = find_installed_files())
-      RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(*installed_files));
-    for (const ProductRecord& record : products_->merged_products)
-      RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record.files));
-    for (const ProductRecord& record : products_->other_products) {
-      if (products_->own_product) RANKCAST_RETURN_IF_ERROR(add_overriding_paths(record.files));
+    for (const auto* records : {&installed_->replaced, &installed_->interrupted}) {
+      for (const VersionRecord& record : *records) RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record.files));
     }
-    if (has_initial_removals || !products_->merged_products.empty() || !products_->other_products.empty()) {
-      std::ranges::sort(plan_->removals, {}, &Removal::path);
-      plan_->removals.erase(std::ranges::unique(plan_->removals, {}, &Removal::path).begin(),
-                            plan_->removals.end());
+    for (const VersionRecord& record : installed_->others) {
+      if (!installed_->replaced.empty()) RANKCAST_RETURN_IF_ERROR(add_overriding_paths(record.files));
     }
+    std::ranges::sort(plan_->removals, {}, &Removal::path);
+    plan_->removals.erase(std::ranges::unique(plan_->removals, {}, &Removal::path).begin(),
+                          plan_->removals.end());
     obsolete_count_ = plan_->removals.size();
     for (const Removal& removal : plan_->removals) {
       if (removal.reason == RemovalReason::kObsolete) obsolete_contents_.insert(removal.content);
@@ -241,6 +215,11 @@ class ChangePlanner {
   Result<> plan_entry(size_t index) {
     const TreeEntry& entry = files_->get_entries()[index];
     const LocalEntry& local = local_->get_entry(index);
+    if (!plan_->root.overridden_files.empty() && plan_->root.overridden_files.contains(entry.get_path())) {
+      // Its path stays as it is; see apply_component_overlay().
+      plan_->entries.push_back({local.has_same_content ? EntryAction::kKeep : EntryAction::kInstall});
+      return {};
+    }
     const bool has_wrong_mode = local.type != entry.type && !local.has_fixed_mode;
     if (has_wrong_mode && !local.can_change_mode) local_->invalidate_entry(index);
     if (local.has_same_content) {
@@ -294,16 +273,18 @@ class ChangePlanner {
       const std::optional<size_t> index = table.find_entry(removal.path);
       return index && removal.content == get_listed_content(table, table.get_entries()[*index]);
     };
-    return is_listed(*files_) || (products_->own_product && is_listed(products_->own_product->files)) ||
-           std::ranges::any_of(products_->merged_products, is_listed, &ProductRecord::files) ||
+    return is_listed(*files_) ||
+           std::ranges::any_of(installed_->replaced, is_listed, &VersionRecord::files) ||
+           std::ranges::any_of(installed_->interrupted, is_listed, &VersionRecord::files) ||
            obsolete_contents_.contains(removal.content);
   }
 
   /// A file system that ignores case can have an installed file under another spelling.
   [[nodiscard]] bool is_foreign(const Removal& removal) {
-    return removal.reason == RemovalReason::kDisplaced && products_->own_product &&
-           !products_->own_product->files.find_entry(removal.path) &&
-           !is_listed_by_other_product(removal.path) && inspector_.has_exact_spelling(removal.path) == true;
+    return removal.reason == RemovalReason::kDisplaced && !installed_->replaced.empty() &&
+           !is_path_listed(installed_->replaced, removal.path) &&
+           !is_path_listed(installed_->others, removal.path) &&
+           inspector_.has_exact_spelling(removal.path) == true;
   }
 
   Result<> check_replacement(const TreeEntry& entry, const Removal& removal) {
@@ -313,7 +294,7 @@ class ChangePlanner {
       return make_refusal(removal.path, "it is a mount point, and the release replaces it");
     if (is_directory) return check_directory_obsolete(removal.path);
     if (entry.type == EntryType::kDirectory && removal.reason == RemovalReason::kDisplaced &&
-        !products_->format1_links.contains(removal.path) &&
+        !installed_->format1_links.contains(removal.path) &&
         file_system_->get_status(plan_->root.path / removal.path)
             .value_or(std::nullopt)
             .value_or(FileStatus())
@@ -348,11 +329,12 @@ class ChangePlanner {
     if (names->size() <= obsolete_names.size()) return {};
     const auto name = std::ranges::find_if(
         *names, [&](const std::string& other) { return !obsolete_names.contains(other); });
-    return make_error(ErrorCode::kIo,
-                      "the release replaces a directory with a file or link, but {} is in it and belongs to "
-                      "{}; move it away",
-                      (plan_->root.path / directory / *name).string(),
-                      is_listed_by_other_product(prefix + *name) ? "another product" : "no release");
+    return make_error(
+        ErrorCode::kIo,
+        "the release replaces a directory with a file or link, but {} is in it and belongs to "
+        "{}; move it away",
+        (plan_->root.path / directory / *name).string(),
+        is_path_listed(installed_->others, prefix + *name) ? "another component" : "no release");
   }
 
   [[nodiscard]] tl::unexpected<Error> make_refusal(const std::string& path, std::string_view reason) const {
@@ -361,7 +343,7 @@ class ChangePlanner {
 
   FileSystem* file_system_;
   LocalTree* local_;
-  const InstalledProducts* products_;
+  const InstalledVersions* installed_;
   CommitPlan* plan_;
   const FileTable* files_;
   PathInspector inspector_;
@@ -372,48 +354,11 @@ class ChangePlanner {
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };
 
-Result<> add_retired_files(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan) {
-  const FileTable& retired_files = index.retired_files;
-  PathInspector inspector(file_system, plan.root);
-  PathList changed_paths;
-  for (const Removal& removal : plan.removals) {
-    if (removal.reason == RemovalReason::kDisplaced) changed_paths.insert(removal.path);
-  }
-  if (is_possible_expansion(
-          index,
-          [&](const TreeEntry& entry) { return inspector.get_status(entry.get_path()) != std::nullopt; },
-          [&](const TreeEntry& entry) { return changed_paths.contains(entry.get_path()); }))
-    return {};
-  for (const TreeEntry& entry : retired_files.get_entries()) {
-    const auto status = inspector.get_status(entry.get_path());
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status || (*status)->is_directory) continue;
-    const Result<EntryContent> content =
-        read_entry_content(file_system, plan.root.path / entry.get_path(), **status);
-    RANKCAST_RETURN_IF_ERROR(content);
-    if (*content == get_listed_content(retired_files, entry))
-      plan.removals.push_back({.path = entry.get_path(), .content = *content});
-  }
-  return {};
-}
-
 }  // namespace
 
-bool keeps_retired_files(const LocalTree& local, const InstalledProducts& products) {
-  const TreeIndex& index = local.get_index();
-  const auto get_local_entry = [&](const TreeEntry& entry) -> const LocalEntry& {
-    return local.get_entry(*index.find_path(entry.get_path()));
-  };
-  const auto is_present = [&](const TreeEntry& entry) { return is_file_type(get_local_entry(entry).type); };
-  if (products.foreign_base && drops_much_of_base(index, is_present, *products.foreign_base)) return true;
-  return is_possible_expansion(index, is_present, [&](const TreeEntry& entry) {
-    return is_present(entry) && !get_local_entry(entry).has_same_content;
-  });
-}
-
-Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
+Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledVersions& installed,
                       CommitPlan& plan) {
-  return ChangePlanner(file_system, local, products, plan).plan_changes();
+  return ChangePlanner(file_system, local, installed, plan).plan_changes();
 }
 
 Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan) {
@@ -441,8 +386,6 @@ Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, Co
                                            : RemovalReason::kDisplaced,
                              .content = *content});
   }
-  // As in any output without a record, the retired paths count only beside a file of the product.
-  if (!plan.removals.empty()) RANKCAST_RETURN_IF_ERROR(add_retired_files(file_system, index, plan));
   std::ranges::sort(plan.removals, std::greater(), &Removal::path);
   return {};
 }

@@ -2,23 +2,20 @@
 #pragma once
 
 #include "update/commit_plan.hpp"
+#include "update/installed_versions.hpp"
 #include "update/local_tree.hpp"
 
 namespace rankcast {
-
-/// Applies is_possible_expansion() and drops_much_of_base() to the scanned output. Without a record, the
-/// update then deletes nothing.
-bool keeps_retired_files(const LocalTree& local, const InstalledProducts& products);
 
 /// Fills in the entries and removals of `plan`, without their locations. Marks the kept entries of `local`
 /// that must be written again. Fails if the version needs the path of a mount point, or of a directory that
 /// holds the user's files. It blocks, and changes nothing on the disk. `plan` can already have removals of
 /// paths that no record lists.
-Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledProducts& products,
+Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledVersions& installed,
                       CommitPlan& plan);
 
 /// For a `plan` that installs every entry, and whose root has appeared since. Keeps the existing directories,
-/// and adds a removal for each other entry that is in the way or retired, so that a rollback restores it. It
+/// and adds a removal for each other entry that is in the way, so that a rollback restores it. It
 /// blocks.
 Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan);
 

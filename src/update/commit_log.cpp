@@ -5,11 +5,7 @@
 namespace rankcast {
 namespace {
 
-constexpr std::array kLogNames{"commit.staged", "commit.restoring", "commit.removing", "commit.installing",
-                               "commit.committed"};
-
-/// It exists only while it equals the log.
-constexpr std::string_view kLogCopyName = "commit-copy";
+constexpr std::array<std::string_view, 5> kLogNames{kStagedLogName, "commit.restoring", "commit.removing", "commit.installing", "commit.committed"};
 
 }  // namespace
 

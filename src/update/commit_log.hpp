@@ -6,9 +6,6 @@
 
 namespace rankcast {
 
-/// This file is in the root of a directory while it holds parts of two versions.
-inline constexpr std::string_view kUpdateMarkerName = ".rankcast-updating";
-
 /// All changes of a phase are durable before the next one starts, and are undone before the previous one
 /// does.
 enum class CommitPhase : uint8_t {

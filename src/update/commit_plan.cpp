@@ -5,6 +5,11 @@
 namespace rankcast {
 namespace {
 
+// The bits of the first flags of a plan. Releases before 0.5.0 have only the first.
+constexpr uint64_t kFirstInstallationFlag = 1;
+constexpr uint64_t kRecordedIndexFlag = 2;
+constexpr uint64_t kUninstallFlag = 4;
+
 void write_plan_flag(ByteWriter& writer, bool value) { writer.write_varint(value ? 1 : 0); }
 bool read_plan_flag(ByteReader& reader) { return reader.read_varint(1) == 1; }
 
@@ -69,25 +74,28 @@ void write_commit_plan(const CommitPlan& plan, const TreeIndex& index, const Blo
   BlockWriter blocks(handle_block);
   ByteWriter writer = blocks.get_writer();
   writer.write_string(plan.name);
-  write_plan_flag(writer, plan.is_first_installation);
+  writer.write_varint((plan.is_first_installation ? kFirstInstallationFlag : 0) | (plan.recorded_index ? kRecordedIndexFlag : 0) | (plan.is_uninstall ? kUninstallFlag : 0));
   write_plan_flag(writer, plan.has_mixed_versions);
-  write_string_list(blocks, plan.product_keys);
+  write_provenance(blocks, plan.provenance);
   write_string_list(blocks, plan.root.relocated_directories);
   write_string_list(blocks, plan.staging_directories);
   blocks.get_writer().write_varint(plan.entries.size());
   for (const EntryPlan& entry : plan.entries) write_entry_plan(blocks.get_writer(), entry);
   blocks.get_writer().write_varint(plan.removals.size());
   for (const Removal& removal : plan.removals) write_removal(blocks.get_writer(), removal);
+  if (plan.recorded_index) blocks.get_writer().write_sized_bytes(encode_tree_index(*plan.recorded_index));
   blocks.flush_block();
   write_tree_index(index, handle_block);
 }
 
 std::optional<StoredCommit> parse_commit_plan(ByteSpan fields) {
   ByteReader reader(fields);
-  CommitPlan plan{.name = reader.read_string(),
-                  .is_first_installation = read_plan_flag(reader),
-                  .has_mixed_versions = read_plan_flag(reader)};
-  plan.product_keys = read_string_list<ProductKeys>(reader);
+  CommitPlan plan{.name = reader.read_string()};
+  const uint64_t flags = reader.read_varint(kFirstInstallationFlag | kRecordedIndexFlag | kUninstallFlag);
+  plan.is_first_installation = (flags & kFirstInstallationFlag) != 0;
+  plan.is_uninstall = (flags & kUninstallFlag) != 0;
+  plan.has_mixed_versions = read_plan_flag(reader);
+  plan.provenance = read_provenance(reader);
   plan.root.relocated_directories = read_string_list<PathList>(reader);
   plan.staging_directories = read_string_list<std::vector<std::string>>(reader);
   for (const std::string& directory : plan.staging_directories) {
@@ -98,6 +106,11 @@ std::optional<StoredCommit> parse_commit_plan(ByteSpan fields) {
     plan.entries.push_back(read_entry_plan(reader, max_location_index));
   for (uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count)
     plan.removals.push_back(read_removal(reader, max_location_index));
+  if ((flags & kRecordedIndexFlag) != 0) {
+    Result<TreeIndex> recorded_index = parse_tree_index(reader.read_sized_bytes());
+    if (!recorded_index) return std::nullopt;
+    plan.recorded_index = std::move(*recorded_index);
+  }
   Result<TreeIndex> index = parse_tree_index(reader.read_remainder());
   if (!index || index->files.get_entries().size() != plan.entries.size()) return std::nullopt;
   return StoredCommit{std::move(plan), std::move(*index)};

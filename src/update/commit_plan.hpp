@@ -2,7 +2,7 @@
 #pragma once
 
 #include "update/entry_content.hpp"
-#include "update/product_records.hpp"
+#include "update/version_records.hpp"
 
 namespace rankcast {
 
@@ -38,13 +38,20 @@ struct Removal {
 
 struct CommitPlan {
   std::string name;  ///< Of the new version.
-  ProductKeys product_keys;
+  Provenance provenance;
   bool is_first_installation = false;  ///< The root is StateDirectory::get_provisional_root().
   bool has_mixed_versions = false;     ///< The output had the update marker before this update.
   LocalRoot root;
   std::vector<std::string> staging_directories;  ///< Relative to the root.
   std::vector<EntryPlan> entries;                ///< One for each of TreeIndex::files.
   std::vector<Removal> removals;                 ///< In descending order, so a directory follows its entries.
+
+  /// The index of the version, if the commit has other entries. See apply_component_overlay().
+  std::optional<TreeIndex> recorded_index;
+  bool is_uninstall = false;  ///< The version gets no record.
+
+  /// Other versions were installed at the time of the plan. It is not stored.
+  bool has_other_versions = false;
 
   [[nodiscard]] bool has_changes() const;
 };

@@ -1,6 +1,6 @@
 #include "update/directory_commit.hpp"
 
-#include "update/change_planner.hpp"
+#include "update/overridden_files.hpp"
 #include "update/partial_downloads.hpp"
 
 namespace rankcast {
@@ -27,7 +27,6 @@ DirectoryCommit::DirectoryCommit(const StateDirectory& state, StagingLocations& 
               locations, index.files, plan) {}
 
 Result<> DirectoryCommit::commit_plan() {
-  RANKCAST_RETURN_IF_ERROR(adopt_new_output());
   const std::vector<size_t> unsynced_indexes = list_unsynced_entries();
   RANKCAST_RETURN_IF_ERROR(verify_entries(Verification::kBeforeCommit));
   RANKCAST_RETURN_IF_ERROR(sync_entries(unsynced_indexes, Verification::kBeforeCommit));
@@ -61,20 +60,6 @@ Result<> DirectoryCommit::commit_staged_plan() {
       !log_.find_phase().value_or(phase_))
     std::ignore = log_.write_plan(CommitPhase::kStaged, *plan_, *index_);
   return result;
-}
-
-Result<> DirectoryCommit::adopt_new_output() {
-  const std::filesystem::path& output_path = state_->get_output_path();
-  if (!plan_->is_first_installation ||
-      !file_system_->get_link_status(output_path)
-           .value_or(std::nullopt)
-           .value_or(FileStatus())
-           .is_directory ||
-      StateDirectory::find_path(*file_system_, output_path) != state_->get_path())
-    return {};
-  plan_->is_first_installation = false;
-  plan_->root.path = output_path;
-  return plan_occupied_paths(*file_system_, *index_, *plan_);
 }
 
 // Backups and staged files can be on a disk that is not mounted yet, so neither version is lost.
@@ -206,7 +191,7 @@ Result<> DirectoryCommit::verify_entry(PathInspector& inspector, size_t index, V
   const bool is_staged = is_pending && entry_plan.action == EntryAction::kInstall;
   if (is_staged && entry.type == EntryType::kDirectory) return {};
   const std::filesystem::path path =
-      is_staged ? locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry))
+      is_staged ? locations_->get_staged_path(*plan_, entry, entry_plan)
                 : plan_->root.path / entry.get_path();
   const auto status =
       is_staged ? file_system_->get_link_status(path) : inspector.get_status(entry.get_path());
@@ -333,7 +318,7 @@ Result<> DirectoryCommit::sync_entries(std::span<const size_t> indexes, Verifica
     const TreeEntry& entry = index_->files.get_entries()[indexes[position]];
     const EntryPlan& entry_plan = plan_->entries[indexes[position]];
     return verification == Verification::kBeforeCommit && entry_plan.action == EntryAction::kInstall
-               ? locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry))
+               ? locations_->get_staged_path(*plan_, entry, entry_plan)
                : plan_->root.path / entry.get_path();
   };
   Result<> result = file_system_->sync_shared_paths(indexes.size() + directories.size(), get_path);
@@ -402,7 +387,9 @@ Result<> DirectoryCommit::finish_commit() {
   // These two need no free space, so a full disk cannot keep the launcher from starting the new version.
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
   RANKCAST_RETURN_IF_ERROR(remove_marker());
-  RANKCAST_RETURN_IF_ERROR(write_product_record(*state_, plan_->name, plan_->product_keys, *index_));
+  const TreeIndex* recorded_index = plan_->recorded_index ? &*plan_->recorded_index : index_;
+  RANKCAST_RETURN_IF_ERROR(write_version_record(*state_, plan_->provenance, plan_->is_uninstall ? nullptr : recorded_index));
+  OverriddenFileStore(*file_system_, output_path).remove_unused_files();
   std::ignore = remove_plan_entries(*state_, *locations_, *plan_);
   return log_.remove_plan();
 }

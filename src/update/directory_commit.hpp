@@ -44,8 +44,6 @@ class DirectoryCommit {
   Result<> set_phase(CommitPhase phase);
   Result<> prepare_root();
   Result<> remove_marker();
-  /// Turns a first installation into an update, if another program has created the output since the plan.
-  Result<> adopt_new_output();
 
   Result<> check_attached_volumes();
 

@@ -1,15 +1,15 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "tree/preload_plan.hpp"
 #include "update/change_planner.hpp"
 #include "update/directory_commit.hpp"
 #include "update/format1_leftovers.hpp"
 #include "update/installation.hpp"
 #include "update/partial_downloads.hpp"
-#include "update/preload_store.hpp"
+#include "update/preload_set.hpp"
 #include "update/staged_commit.hpp"
 #include "update/staging_planner.hpp"
+#include "update/version_commit.hpp"
 
 namespace rankcast {
 namespace {
@@ -22,7 +22,7 @@ class DirectoryInstallation final : public Installation {
         defers_commit_(defers_commit),
         was_link_(is_output_link()) {}
 
-  void set_product_request(const ProductRequest& request) override { request_ = request; }
+  void set_provenance(const Provenance& provenance) override { provenance_ = provenance; }
 
   Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
     index_ = &index;
@@ -34,35 +34,50 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(exists);
     const std::filesystem::path provisional_root = state_->get_provisional_root();
     RANKCAST_RETURN_IF_ERROR(remove_recursively(*file_system_, provisional_root));
-    if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_product_records(*state_));
+    if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_version_records(*state_));
     const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
     RANKCAST_RETURN_IF_ERROR(marker);
-    auto products = read_installed_products(*file_system_, output_path_, request_, index);
-    RANKCAST_RETURN_IF_ERROR(products);
-    products_ = std::move(*products);
-    if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_product(*state_, products_, index));
-    auto root = *exists ? find_local_root(*file_system_, output_path_, products_, index)
+    auto installed = read_installed_versions(*file_system_, output_path_, provenance_, index);
+    RANKCAST_RETURN_IF_ERROR(installed);
+    installed_ = std::move(*installed);
+    RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(*file_system_, output_path_, installed_));
+    if (*exists) installed_.provenance.mount_points = list_mount_points(*file_system_, output_path_, index.files);
+    if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_versions(*state_, installed_, index));
+    auto root = *exists ? find_local_root(*file_system_, output_path_, installed_, index)
                         : LocalRoot{provisional_root};
     RANKCAST_RETURN_IF_ERROR(root);
     confined_file_system_ = file_system_->confine_changes(output_path_, root->relocated_directories);
     plan_ = {.name = name,
-             .product_keys = products_.keys,
+             .provenance = installed_.provenance,
              .is_first_installation = !*exists,
              .has_mixed_versions = marker->has_value(),
-             .root = *root};
-    RANKCAST_RETURN_IF_ERROR(check_staged_product());
+             .root = *root,
+ .has_other_versions = !installed_.others.empty()};
+    RANKCAST_RETURN_IF_ERROR(check_staged_component());
     return root;
+  }
+
+  [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {
+    return provenance_.statement && !provenance_.statement->predecessors.empty() &&
+           installed_.replaced.empty() && !plan_.has_mixed_versions && has_unrecorded_files(local);
+  }
+
+  Result<> adopt_version(const std::string& name, const TreeIndex& index) override {
+    Provenance provenance = make_provenance(name, {}, provenance_.statement, index.files);
+    provenance.statement->predecessors.clear();
+    installed_.replaced.push_back({provenance, index.files});
+    return write_version_record(*state_, provenance, &index);
   }
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     const FileTable& files = index_->files;
     local.detect_fixed_modes();
-    RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, products_, *index_, plan_));
-    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, products_, plan_));
-    if (!products_.own_product && !products_.similar_product && keeps_retired_files(local, products_))
-      products_.similar_product = "";
+    if (defers_commit_ && !installed_.others.empty()) invalidate_borrowed_files(local);
+    RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, installed_, *index_, plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, installed_, plan_));
     std::vector<PartialDownload> own_downloads = take_own_downloads();
-    similar_product_ = std::exchange(products_, {}).similar_product;
+    kept_version_name_ = find_kept_version(local);
+    installed_ = {};
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));
     for (const PartialDownload& download : std::exchange(own_downloads, {})) {
@@ -146,8 +161,8 @@ class DirectoryInstallation final : public Installation {
 
   Result<> commit_update(const LocalTree& /*local*/) override {
     RANKCAST_RETURN_IF_ERROR(drop_staged_version());
-    RANKCAST_RETURN_IF_ERROR(DirectoryCommit(*state_, *locations_, *index_, plan_).commit_plan());
-    warn_about_similar_product();
+    RANKCAST_RETURN_IF_ERROR(commit_version(*state_, *locations_, *index_, PlanAge::kCurrent, plan_));
+    warn_about_kept_version();
     return {};
   }
 
@@ -163,7 +178,7 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(drop_staged_version());
     RANKCAST_RETURN_IF_ERROR(record_source());
     remove_partial_download(*state_, plan_);  // The log now lists its files.
-    warn_about_similar_product();
+    warn_about_kept_version();
     return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
   }
 
@@ -232,15 +247,17 @@ class DirectoryInstallation final : public Installation {
                                     .value_or(CommitPhase::kStaged);
       if (const auto commit =
               read_stored_commit(*state_, std::max(phase, CommitPhase::kRestoring)).value_or(std::nullopt)) {
-        RANKCAST_RETURN_IF_ERROR(
-            write_mixed_product(*state_, commit->plan.product_keys,
-                                phase == CommitPhase::kInstalling ? &commit->index : nullptr));
+        RANKCAST_RETURN_IF_ERROR(write_mixed_version(
+            *state_, commit->plan.provenance, phase == CommitPhase::kInstalling ? &commit->index : nullptr));
         remove_published_backups(*file_system_, *locations_, commit->plan);
       }
     }
+    if (CommitLog(*file_system_, state_->get_path()).find_phase().value_or(std::nullopt) > CommitPhase::kStaged)
+      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(select_staged_version(*state_, provenance_));
     auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
     RANKCAST_RETURN_IF_ERROR(commit);
-    if (!*commit || is_staged_source_withdrawn(*state_)) return drop_staged_version();
+    if (!*commit || is_staged_source_withdrawn(*file_system_, state_->get_path())) return drop_staged_version();
     deferred_commit_ = std::move(*commit);
     deferred_names_ = list_staged_entry_names(deferred_commit_->index.files, deferred_commit_->plan);
     return {};
@@ -254,26 +271,19 @@ class DirectoryInstallation final : public Installation {
     return remove_unused_staged_source(*state_);
   }
 
-  /// An output has one staged version, and only another version of that product may replace it.
-  Result<> check_staged_product() {
+  /// A staged version without a statement is not parked, and only one that supersedes it may replace it.
+  Result<> check_staged_component() {
     // The name has been published again, so the staged build is withdrawn.
     if (deferred_commit_ && deferred_commit_->plan.name == plan_.name &&
         !std::ranges::equal(deferred_commit_->index.files.get_piece_hashes(),
                             index_->files.get_piece_hashes()))
       return drop_staged_version();
     if (!defers_commit_ || !deferred_commit_) return {};
-    const auto& [plan, index] = *deferred_commit_;
+    const CommitPlan& plan = deferred_commit_->plan;
     if (!plan.has_changes()) return {};
-    ProductRecord record = make_product_record(plan.product_keys, index);
-    if (!find_ancestry(record))
-      record.keys.insert(make_ancestry_key({identify_version(index).hash}, index.files));
-    if ((products_.own_product && inherits_product_keys(record.keys, *products_.own_product)) ||
-        find_replaced_product({&record, 1},
-                              {plan_.name, request_.requested_name, {}, false, request_.ancestry}, *index_) ||
-        has_common_base(record, plan_.name, *index_))
-      return {};
+    if (supersedes_pending_version(plan_.provenance, plan.provenance)) return {};
     return make_error(ErrorCode::kIo,
-                      "{} is staged for {}, and is another product than {}; commit or discard it first",
+                      "{} is staged for {}, and nothing states that {} replaces it; commit or discard it first",
                       plan.name, output_path_.string(), plan_.name);
   }
 
@@ -285,12 +295,12 @@ class DirectoryInstallation final : public Installation {
     return false;
   }
 
-  /// Returns the partial downloads of this product, and sets `other_download_names_`.
+  /// Returns the partial downloads of this component, and sets `other_download_names_`.
   std::vector<PartialDownload> take_own_downloads() {
     std::vector<PartialDownload> downloads = read_partial_downloads(*state_);
     other_download_names_.clear();
     std::erase_if(downloads, [this](const PartialDownload& download) {
-      if (!is_other_product_download(download, products_, index_->files)) return false;
+      if (supersedes_pending_version(plan_.provenance, download.provenance)) return false;
       for (const auto& [path, name] : download.files) {
         if (!is_under_removal(path)) other_download_names_.insert(name);
       }
@@ -313,7 +323,7 @@ class DirectoryInstallation final : public Installation {
     return file_system_->get_link_status(get_spool_path()).value_or(std::nullopt).has_value();
   }
 
-  /// The downloads of other products stay unless this one needs their space, and then so does the spool.
+  /// The downloads of other components stay unless this one needs their space, and then so does the spool.
   Result<> make_room_beside_partial_downloads() {
     const auto has_space = [this] {
       return find_staged_ranges(*file_system_, *locations_, index_->files, plan_, list_kept_names())
@@ -354,9 +364,9 @@ class DirectoryInstallation final : public Installation {
 
   /// The caller erases the preload if the update fits only without it.
   Result<> check_space_without_preload(SpaceCounter& space) {
-    PreloadStore preload(*file_system_, state_->get_path() / kPreloadDirectoryName);
-    preload.open_existing_contents();
-    space.subtract_file(state_->get_path(), preload.count_stored_bytes());
+    PreloadSet preloads(*file_system_, output_path_);
+    preloads.open_existing_stores();
+    space.subtract_file(state_->get_path(), preloads.count_stored_bytes());
     return check_volume_space(*file_system_, space.get_volumes());
   }
 
@@ -364,13 +374,49 @@ class DirectoryInstallation final : public Installation {
     return remove_plan_entries(*state_, *locations_, plan_, deferred_commit_ ? &deferred_names_ : nullptr);
   }
 
-  void warn_about_similar_product() const {
-    if (!similar_product_) return;
+  /// A staged version gets its own copy of each file that only another component has, because that one can
+  /// change before the commit.
+  void invalidate_borrowed_files(LocalTree& local) const {
+    const FileTable& files = index_->files;
+    for (const TreeEntry& entry : files.get_entries()) {
+      const size_t index = files.get_entry_index(entry);
+      if (entry.type == EntryType::kDirectory || !local.get_entry(index).has_same_content) continue;
+      const std::string path = entry.get_path();
+      const auto has_file = [&](const VersionRecord& record) { return lists_content(record, path, get_listed_content(files, entry)); };
+      if (is_path_listed(installed_.others, path) && std::ranges::none_of(installed_.replaced, has_file))
+        local.invalidate_entry(index);
+    }
+  }
+
+  /// Returns whether a file that no record lists is in the version's way, or at a path that it has retired.
+  [[nodiscard]] bool has_unrecorded_files(const LocalTree& local) const {
+    for (size_t path_index = 0; path_index < index_->get_path_count(); ++path_index) {
+      const LocalEntry& entry = local.get_entry(path_index);
+      const bool is_retired = path_index >= index_->files.get_entries().size();
+      if (is_file_type(entry.type) && entry.has_same_content == is_retired &&
+          !is_path_listed(installed_.others, index_->get_path_entry(path_index).get_path()))
+        return true;
+    }
+    return false;
+  }
+
+  /// Returns the name of an installed version that can be of the same component, although nothing states it.
+  /// The name is empty if it is unknown.
+  [[nodiscard]] std::optional<std::string> find_kept_version(const LocalTree& local) const {
+    if (!installed_.replaced.empty()) return std::nullopt;
+    for (const VersionRecord& record : installed_.others) {
+      if (!provenance_.statement || !record.provenance.statement) return record.provenance.get_display_name();
+    }
+    return has_unrecorded_files(local) ? std::optional("") : std::nullopt;
+  }
+
+  void warn_about_kept_version() const {
+    if (!kept_version_name_) return;
     log_message(
         LogLevel::kWarning,
-        "the other files of {} stay in {}, because {} can be a separate product; a version replaces its "
-        "predecessor if both are fetched by one channel",
-        similar_product_->empty() ? "an earlier installation" : *similar_product_, output_path_.string(),
+        "the other files of {} stay in {}, because nothing states that {} replaces it; its publisher can "
+        "state that with --component and --adopt",
+        kept_version_name_->empty() ? "an earlier installation" : *kept_version_name_, output_path_.string(),
         plan_.name);
   }
 
@@ -396,7 +442,7 @@ class DirectoryInstallation final : public Installation {
 
   [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry) const {
     const EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(entry)];
-    return locations_->get_location(plan_, entry_plan.location_index).get_path(get_staged_name(entry));
+    return locations_->get_staged_path(plan_, entry, entry_plan);
   }
 
   [[nodiscard]] std::vector<const TreeEntry*> list_staged_files() const {
@@ -412,18 +458,18 @@ class DirectoryInstallation final : public Installation {
   std::filesystem::path output_path_;
   bool defers_commit_;
   bool was_link_;
-  ProductRequest request_;
+  Provenance provenance_;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;
   const TreeIndex* index_ = nullptr;
-  InstalledProducts products_;
+  InstalledVersions installed_;
   CommitPlan plan_;
-  std::optional<std::string> similar_product_;  ///< See InstalledProducts.
+  std::optional<std::string> kept_version_name_;  ///< See find_kept_version().
 
   /// The version that an earlier fetch has staged, while its log exists, and the names of its files.
   std::optional<StoredCommit> deferred_commit_;
   PathList deferred_names_;
-  PathList other_download_names_;  ///< Of the files that unfinished fetches of other products have staged.
+  PathList other_download_names_;  ///< Of the files that unfinished fetches of other components have staged.
 
   /// The page cache can then return bytes that are not on disk, which a resumed fetch would accept.
   bool has_failed_sync_ = false;

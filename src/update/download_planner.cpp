@@ -7,14 +7,15 @@
 #include "update/chunk_reuse.hpp"
 #include "update/download_costs.hpp"
 #include "update/installed_version.hpp"
-#include "update/product_records.hpp"
 
 namespace rankcast {
 
 void DownloadPlanner::plan_from_index(RangeHandler handler) {
   handler_ = std::move(handler);
   const auto open_output = [this] {
-    local_.emplace(*file_system_, read_local_root(*file_system_, output_path_, remote_->get_index()),
+    provenance_ = remote_->make_provenance(requested_name_);
+    local_.emplace(*file_system_,
+                   read_local_root(*file_system_, output_path_, provenance_, remote_->get_index()),
                    remote_->get_index());
     return Result<>();
   };
@@ -26,7 +27,7 @@ void DownloadPlanner::plan_from_index(RangeHandler handler) {
           [this](TimePoint /*now*/) { plan_deltas(); });
     });
   };
-  // The installation reads the ancestry from the plan, so a preload must have it.
+  // The installation can read the plan, so a preload must have it.
   remote_->fetch_plan([=, this](TimePoint /*now*/) {
     tasks_->run_task(DiskQueue::kScanAndCommit, open_output, scan_output);
   });
@@ -43,12 +44,10 @@ void DownloadPlanner::compute_changed_space() {
     };
     if (std::ranges::any_of(index.files.get_entries(), needs_mode_probe)) local_->detect_fixed_modes();
     CommitPlan plan{.root = local_->get_root()};
-    const Result<> result =
-        read_installed_products(*file_system_, output_path_,
-                                {remote_->get_pack().content->name, requested_name_}, index)
-            .and_then([&](const InstalledProducts& products) {
-              return plan_changes(*file_system_, *local_, products, plan);
-            });
+    const Result<> result = read_installed_versions(*file_system_, output_path_, provenance_, index)
+                                .and_then([&](const InstalledVersions& installed) {
+                                  return plan_changes(*file_system_, *local_, installed, plan);
+                                });
     if (!result)
       log_message(LogLevel::kWarning, "the installation would fail now: {}", result.error().message);
   }

@@ -47,6 +47,7 @@ class DownloadPlanner {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::string requested_name_;
+  Provenance provenance_;
   RangeHandler handler_;
   std::vector<VolumeSpace> changed_space_;
   std::optional<LocalTree> local_;

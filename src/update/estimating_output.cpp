@@ -14,12 +14,12 @@ namespace {
 class TreeEstimator final : public TreeOutput {
  public:
   TreeEstimator(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                std::string requested_name, std::shared_ptr<PreloadStore> store)
+                std::string requested_name, std::shared_ptr<PreloadSet> preloads)
       : TreeOutput(executor),
         file_system_(&file_system),
         output_path_(std::move(output_path)),
         requested_name_(std::move(requested_name)),
-        store_(std::move(store)) {}
+        preloads_(std::move(preloads)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override { return progress_; }
 
@@ -70,7 +70,7 @@ class TreeEstimator final : public TreeOutput {
         if (!keys.insert(key).second) continue;
         const size_t size_bytes = ContentLayout(content.size_bytes).get_generation_size(index);
         total_bytes_ += size_bytes;
-        if (!store_->has_generation(key)) download_bytes_ += size_bytes;
+        if (!preloads_->has_generation(key)) download_bytes_ += size_bytes;
       }
     }
     return {};
@@ -79,7 +79,7 @@ class TreeEstimator final : public TreeOutput {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::string requested_name_;
-  std::shared_ptr<PreloadStore> store_;
+  std::shared_ptr<PreloadSet> preloads_;
   std::optional<DownloadPlanner> planner_;
   std::vector<std::pair<Pack, ByteRange>> planner_reads_;
   uint64_t download_bytes_ = 0;
@@ -93,14 +93,14 @@ std::unique_ptr<FileOutput> make_estimating_output(FileSystem& file_system, Exec
                                                    const std::filesystem::path& output_path,
                                                    std::string requested_name) {
   const std::filesystem::path path = remove_trailing_separator(output_path);
-  const auto store =
-      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  const auto preloads =
+      std::make_shared<PreloadSet>(file_system, path);
 
-  FormatOutputs outputs{make_plain_file_estimator(file_system, executor, path, store)};
+  FormatOutputs outputs{make_plain_file_estimator(file_system, executor, path, preloads)};
   outputs.set_updating_tree(
-      std::make_shared<TreeEstimator>(file_system, executor, path, std::move(requested_name), store),
+      std::make_shared<TreeEstimator>(file_system, executor, path, std::move(requested_name), preloads),
       file_system, path);
-  return add_preload_reader(make_format_dispatcher(executor, std::move(outputs)), store,
+  return add_preload_reader(make_format_dispatcher(executor, std::move(outputs)), preloads,
                             PreloadRole::kEstimate, executor, file_system, path);
 }
 

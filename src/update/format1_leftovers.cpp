@@ -22,26 +22,29 @@ std::vector<std::string> read_format1_paths(FileSystem& file_system,
   return paths;
 }
 
-/// A file system can ignore case, so the paths are in lower case. It omits the directories that only the own
-/// product lists, because the commit can have replaced them.
-PathList list_recorded_paths(const InstalledProducts& products, const TreeIndex& index) {
+/// A file system can ignore case, so the paths are in lower case. It omits the directories that only replaced
+/// versions list, because the commit can have replaced them.
+PathList list_recorded_paths(const InstalledVersions& installed, const TreeIndex& index) {
   PathList paths;
-  const auto add_paths = [&](const FileTable& files) {
-    for (const TreeEntry& entry : files.get_entries()) paths.insert(convert_to_lower_case(entry.get_path()));
+  const auto add_paths = [&](const FileTable& files, bool includes_directories) {
+    for (const TreeEntry& entry : files.get_entries()) {
+      if (includes_directories || entry.type != EntryType::kDirectory)
+        paths.insert(convert_to_lower_case(entry.get_path()));
+    }
   };
-  add_paths(index.files);
-  for (const TreeEntry& entry : products.own_product->files.get_entries()) {
-    if (entry.type != EntryType::kDirectory) paths.insert(convert_to_lower_case(entry.get_path()));
-  }
-  for (const ProductRecord& record : products.merged_products) add_paths(record.files);
-  for (const ProductRecord& record : products.other_products) add_paths(record.files);
+  add_paths(index.files, true);
+  for (const VersionRecord& record : installed.replaced) add_paths(record.files, false);
+  for (const VersionRecord& record : installed.interrupted) add_paths(record.files, true);
+  for (const VersionRecord& record : installed.others) add_paths(record.files, true);
   return paths;
 }
 
-PathList list_own_directories(const InstalledProducts& products) {
+PathList list_own_directories(const InstalledVersions& installed) {
   PathList paths;
-  for (const TreeEntry& entry : products.own_product->files.get_entries()) {
-    if (entry.type == EntryType::kDirectory) paths.insert(convert_to_lower_case(entry.get_path()));
+  for (const VersionRecord& record : installed.replaced) {
+    for (const TreeEntry& entry : record.files.get_entries()) {
+      if (entry.type == EntryType::kDirectory) paths.insert(convert_to_lower_case(entry.get_path()));
+    }
   }
   return paths;
 }
@@ -82,7 +85,7 @@ FileStatus get_target_status(FileSystem& file_system, const std::filesystem::pat
 }  // namespace
 
 Result<PathList> find_format1_links(FileSystem& file_system, const std::filesystem::path& output_path,
-                                    std::span<const ProductRecord> records, const TreeIndex& index) {
+                                    std::span<const VersionRecord> records, const TreeIndex& index) {
   const std::vector<std::string> paths =
       read_format1_paths(file_system, StateDirectory::find_path(file_system, output_path));
   // If all obsolete paths sort after the last path of the version, they count as paths of the version.
@@ -97,7 +100,7 @@ Result<PathList> find_format1_links(FileSystem& file_system, const std::filesyst
     if (!*status || !(*status)->is_symbolic_link) continue;
     const Result<std::string> target = file_system.read_link(output_path / path);
     RANKCAST_RETURN_IF_ERROR(target);
-    const auto lists_directory = [&](const ProductRecord& record) {
+    const auto lists_directory = [&](const VersionRecord& record) {
       const std::optional<size_t> entry_index = record.files.find_entry(path);
       return entry_index && record.files.get_entries()[*entry_index].type == EntryType::kDirectory;
     };
@@ -112,14 +115,15 @@ Result<PathList> find_format1_links(FileSystem& file_system, const std::filesyst
   return links;
 }
 
-Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProducts& products,
+Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledVersions& installed,
                                 const TreeIndex& index, CommitPlan& plan) {
-  if (!plan.has_mixed_versions || !products.own_product ||
-      !products.own_product->keys.contains(kUnknownProductKey))
-    return {};
+  const auto is_unnamed = [](const VersionRecord& record) {
+    return record.provenance.names.contains(kUnknownVersionName);
+  };
+  if (!plan.has_mixed_versions || std::ranges::none_of(installed.replaced, is_unnamed)) return {};
   FileSystem& file_system = state.get_file_system();
-  const PathList recorded_paths = list_recorded_paths(products, index);
-  const PathList own_directories = list_own_directories(products);
+  const PathList recorded_paths = list_recorded_paths(installed, index);
+  const PathList own_directories = list_own_directories(installed);
   PathInspector inspector(file_system, plan.root);
   for (const std::string& path : read_format1_paths(file_system, state.get_path())) {
     const bool is_ascii = std::ranges::all_of(path, [](unsigned char byte) { return byte < 0x80; });
@@ -131,7 +135,7 @@ Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProd
         ((*status)->is_directory && own_directories.contains(convert_to_lower_case(path))))
       continue;
     // Any other link can lead to a directory that the player has moved.
-    if ((*status)->is_symbolic_link && !products.format1_links.contains(path) &&
+    if ((*status)->is_symbolic_link && !installed.format1_links.contains(path) &&
         !get_target_status(file_system, plan.root.path / path).is_regular_file)
       continue;
     const Result<EntryContent> content = read_entry_content(file_system, plan.root.path / path, **status);

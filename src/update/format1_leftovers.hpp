@@ -3,19 +3,19 @@
 #pragma once
 
 #include "update/commit_plan.hpp"
-#include "update/state_directory.hpp"
+#include "update/installed_versions.hpp"
 
 namespace rankcast {
 
 /// Returns the paths of the links that such a commit has created, as opposed to those of moved directories.
 /// `index` is that of the requested version. It blocks.
 Result<PathList> find_format1_links(FileSystem& file_system, const std::filesystem::path& output_path,
-                                    std::span<const ProductRecord> records, const TreeIndex& index);
+                                    std::span<const VersionRecord> records, const TreeIndex& index);
 
-/// Adds a removal for each such path that neither `index` nor `products` list. A file is displaced unless
+/// Adds a removal for each such path that neither `index` nor `installed` list. A file is displaced unless
 /// `index` has retired its bytes. It precedes plan_changes(), blocks, and does nothing unless `plan` repairs
 /// such an output.
-Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledProducts& products,
+Result<> plan_format1_leftovers(const StateDirectory& state, const InstalledVersions& installed,
                                 const TreeIndex& index, CommitPlan& plan);
 
 }  // namespace rankcast

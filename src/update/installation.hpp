@@ -3,7 +3,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/local_tree.hpp"
-#include "update/product_identity.hpp"
+#include "update/provenance.hpp"
 #include "update/staged_source.hpp"
 
 namespace rankcast {
@@ -13,10 +13,16 @@ class Installation {
   virtual ~Installation() = default;
 
   /// Precedes open_root() for a directory.
-  virtual void set_product_request(const ProductRequest& /*request*/) {}
+  virtual void set_provenance(const Provenance& /*provenance*/) {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
+
+  /// Returns whether the scanned output can have an earlier version of the component that no record lists.
+  [[nodiscard]] virtual bool may_have_unrecorded_version(const LocalTree& /*local*/) const { return false; }
+
+  /// Durably records such a version, so that the update replaces it.
+  virtual Result<> adopt_version(const std::string& /*name*/, const TreeIndex& /*index*/) { return {}; }
 
   /// Checks that the update can succeed, which includes its disk space. Each entry of `local` that then lacks
   /// `has_same_content` must be staged. Returns the ranges of those that an earlier fetch may have staged.

@@ -50,7 +50,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
   for (const LocalRange& path : paths) {
     const TreeEntry& entry = index_->get_path_entry(path.path_index);
     const auto status =
-        index_->file_hash ? file_system_->get_status(root_.path) : inspector.get_status(entry.get_path());
+        index_->file_hash ? file_system_->get_status(root_.path) : inspector.get_status(root_.get_local_path(entry));
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) continue;
     LocalEntry& local = entries_[path.path_index];
@@ -164,7 +164,7 @@ std::vector<VolumeSpace> LocalTree::compute_changed_space() const {
 
 EntryReader LocalTree::make_reader() const {
   return EntryReader([this](const TreeEntry& entry) {
-    return file_system_->open_file(index_->file_hash ? root_.path : root_.path / entry.get_path(),
+    return file_system_->open_file(index_->file_hash ? root_.path : root_.path / root_.get_local_path(entry),
                                    OpenMode::kRead);
   });
 }

@@ -1,13 +1,12 @@
 #include "update/output.hpp"
 
 #include "client/channel_state.hpp"
-#include "update/ancestry_resolver.hpp"
+#include "update/earlier_record_search.hpp"
 #include "update/format_dispatcher.hpp"
 #include "update/preload_reader.hpp"
 #include "update/staged_commit.hpp"
 #include "update/tree_output.hpp"
 #include "update/tree_update.hpp"
-#include "update/unnamed_product_check.hpp"
 
 namespace rankcast {
 namespace {
@@ -50,6 +49,7 @@ class TreeInstaller final : public TreeOutput {
         directory_(make_directory_installation(file_system, output_path, options.defers_commit)) {}
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
+    if (has_index() && kept_progress_) return kept_progress_;
     if (!has_index() || !update_) return FetchProgress();
     FetchProgress progress = update_->get_progress();
     progress.content_hash = content_hash_;
@@ -74,6 +74,7 @@ class TreeInstaller final : public TreeOutput {
     const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = tree.get_version_hash();
     update_.reset();
+    kept_progress_.reset();
     record_source_ =
         make_source_recorder(*file_system_, output_path_, source_, *tree.get_pack().content, options_);
     if (file_hash && !file_) {
@@ -81,18 +82,39 @@ class TreeInstaller final : public TreeOutput {
     } else if (file_hash) {
       update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
     } else {
-      const auto start_update = [this, &tasks, &tree,
-                                 completion = std::move(completion)](const ProductRequest& request) {
-        directory_->set_product_request(request);
-        update_.emplace(*file_system_, tasks, tree, *directory_, completion);
+      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](const Provenance& provenance) {
+        update_directory(tree, tasks, provenance, completion);
       };
-      const auto resolve_ancestry = [this, &tasks, &tree, start_update](const ProductRequest& request) {
-        ancestry_resolver_.emplace(tasks, tree, request, start_update)
-            .resolve_ancestry(*file_system_, output_path_);
-      };
-      product_check_.emplace(tasks, tree, resolve_ancestry)
-          .check_product(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
+      record_search_.emplace(tasks, tree, start_update)
+          .identify_records(*file_system_, output_path_, options_.requested_name, options_.channel_directories);
     }
+  }
+
+  void update_directory(RemoteTree& tree, DiskTasks& tasks, const Provenance& provenance, const DiskTasks::Completion& completion) {
+    const auto start_update = [=, this, &tasks, &tree](TimePoint now) {
+      if (options_.later_version_name != nullptr && !options_.later_version_name->empty()) {
+        kept_progress_ = {.size_bytes = tree.get_index().files.get_stream_size(), .content_hash = content_hash_};
+        completion(now);
+        return;
+      }
+      directory_->set_provenance(provenance);
+      update_.emplace(*file_system_, tasks, tree, *directory_, completion);
+    };
+    const auto find_later_version = [=, this, &tree]() -> Result<> {
+      if (options_.later_version_name == nullptr) return {};
+      options_.later_version_name->clear();
+      const auto records = read_version_records(*file_system_, output_path_);
+      RANKCAST_RETURN_IF_ERROR(records);
+      // A version that is requested by its own name is always installed.
+      if (provenance.requested_name == provenance.version_name || !file_system_->get_status(output_path_).value_or(std::nullopt)) return {};
+      const ShortHash version_hash = identify_version(tree.get_index()).hash;
+      for (const VersionRecord& record : *records) {
+        if (record.provenance.requested_name != provenance.requested_name && precedes_version(provenance, version_hash, record.provenance))
+          *options_.later_version_name = record.provenance.version_name;
+      }
+      return {};
+    };
+    tasks.run_task(DiskQueue::kScanAndCommit, find_later_version, start_update);
   }
 
   void handle_finished_task(TimePoint now) override {
@@ -100,6 +122,7 @@ class TreeInstaller final : public TreeOutput {
   }
 
   Result<> commit_tree() override {
+    if (!update_) return {};
     if (options_.defers_commit) return update_->defer_update(record_source_);
     return update_->commit_update().map([this] {
       if (options_.displaced_paths != nullptr)
@@ -114,9 +137,9 @@ class TreeInstaller final : public TreeOutput {
   bool is_first_installation_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
-  std::optional<UnnamedProductCheck> product_check_;
-  std::optional<AncestryResolver> ancestry_resolver_;
+  std::optional<EarlierRecordSearch> record_search_;
   std::optional<TreeUpdate> update_;
+  std::optional<FetchProgress> kept_progress_;  ///< Set in place of `update_` if a later version stays.
   SourceRecorder record_source_;
   Digest content_hash_{};
 };
@@ -163,10 +186,10 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
     };
   }
   auto output = make_format_dispatcher(executor, std::move(outputs));
-  const auto store =
-      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  const auto preloads =
+      std::make_shared<PreloadSet>(file_system, path);
 
-  return add_preload_reader(std::move(output), store, PreloadRole::kInstall, executor, file_system, path);
+  return add_preload_reader(std::move(output), preloads, PreloadRole::kInstall, executor, file_system, path);
 }
 
 }  // namespace rankcast

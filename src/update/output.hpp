@@ -15,6 +15,10 @@ struct OutputOptions {
 
   bool defers_commit = false;  ///< The fetch ends with verified staged data, for commit_staged_output().
 
+  /// If not null, a channel does not replace a later version that it has not installed. This then gets the name
+  /// of that version, and the output stays unchanged.
+  std::string* later_version_name = nullptr;
+
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().
 
   /// Returns the name and the sequence number that the fetch has confirmed. Both can change while the content

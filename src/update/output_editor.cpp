@@ -275,7 +275,7 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
   if (entry_plan.action == EntryAction::kChangeMode)
     return set_entry_mode(entry.get_path(), entry.type == EntryType::kExecutable);
   const std::filesystem::path staged_path =
-      locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry));
+      locations_->get_staged_path(*plan_, entry, entry_plan);
   const auto status = file_system_->get_link_status(staged_path);
   RANKCAST_RETURN_IF_ERROR(status);
   // The verification of the output decides whether a missing file is installed or lost.
@@ -287,7 +287,7 @@ Result<> OutputEditor::install_entry(const TreeEntry& entry, EntryPlan& entry_pl
 Result<> OutputEditor::delete_staged_file(const TreeEntry& entry, EntryPlan& entry_plan) {
   if (entry_plan.action != EntryAction::kInstall) return {};
   return file_system_->remove_file(
-      locations_->get_location(*plan_, entry_plan.location_index).get_path(get_staged_name(entry)));
+      locations_->get_staged_path(*plan_, entry, entry_plan));
 }
 
 Result<> OutputEditor::delete_installed_file(const TreeEntry& entry, EntryPlan& entry_plan) {
@@ -303,7 +303,7 @@ Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_
   if (entry_plan.action == EntryAction::kChangeMode)
     return set_entry_mode(path, entry.type != EntryType::kExecutable);
   const StagingLocation location = locations_->get_location(*plan_, entry_plan.location_index);
-  const std::string staged_name = get_staged_name(entry);
+  const std::string staged_name = get_staged_name(*plan_, entry);
   const std::filesystem::path checked_path = location.get_path(std::string(kBackupPrefix) + staged_name);
   const auto stage_or_displace = [&]() -> Result<> {
     const auto status = file_system_->get_link_status(checked_path);

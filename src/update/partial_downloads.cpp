@@ -5,21 +5,9 @@
 namespace rankcast {
 namespace {
 
-/// The hash of the version's name follows it.
-constexpr std::string_view kPartialDownloadPrefix = "partial-";
-
 std::filesystem::path get_partial_download_path(const StateDirectory& state, const CommitPlan& plan) {
   return state.get_path() /
          (std::string(kPartialDownloadPrefix) + format_hex(compute_short_hash(as_byte_span(plan.name))));
-}
-
-std::vector<std::filesystem::path> list_partial_download_paths(const StateDirectory& state) {
-  std::vector<std::filesystem::path> paths;
-  for (const std::string& name :
-       state.get_file_system().list_directory(state.get_path()).value_or(std::vector<std::string>())) {
-    if (name.starts_with(kPartialDownloadPrefix)) paths.push_back(state.get_path() / name);
-  }
-  return paths;
 }
 
 bool has_staged_bytes(const CommitPlan& plan, const FileTable& files, const TreeEntry& entry) {
@@ -34,7 +22,7 @@ std::vector<PartialDownload> read_partial_downloads(const StateDirectory& state)
   for (const std::filesystem::path& path : list_partial_download_paths(state)) {
     const Bytes fields = read_state_file(state.get_file_system(), path).value_or(Bytes());
     ByteReader reader(fields);
-    PartialDownload download{path, read_string_list<ProductKeys>(reader)};
+    PartialDownload download{path, read_provenance(reader)};
     while (reader.is_valid() && reader.get_remaining_size() > 0) {
       std::string entry_path = reader.read_string();
       const ShortHash name = reader.read_array<kShortHashBytes>();
@@ -54,11 +42,11 @@ void record_partial_download(const StateDirectory& state, const CommitPlan& plan
   if (std::ranges::none_of(files.get_entries(), is_staged)) return;
   const auto write_fields = [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
-    write_string_list(blocks, plan.product_keys);
+    write_provenance(blocks, plan.provenance);
     for (const TreeEntry& entry : files.get_entries()) {
       if (!is_staged(entry)) continue;
       blocks.get_writer().write_string(entry.get_path());
-      blocks.get_writer().write_bytes(compute_staged_name_hash(entry));
+      blocks.get_writer().write_bytes(compute_staged_name_hash(plan, entry));
     }
     blocks.flush_block();
   };
@@ -71,23 +59,6 @@ void remove_partial_download(const StateDirectory& state, const CommitPlan& plan
   std::ignore = state.get_file_system().remove_file(get_partial_download_path(state, plan));
 }
 
-void remove_partial_downloads(const StateDirectory& state) {
-  for (const std::filesystem::path& path : list_partial_download_paths(state))
-    std::ignore = state.get_file_system().remove_file(path);
-}
-
-bool is_other_product_download(const PartialDownload& download, const InstalledProducts& products,
-                               const FileTable& files) {
-  if (has_common_key(download.keys, products.keys)) return false;
-  // A download of an installed product has inherited the keys of its record.
-  const auto has_key = [&](const ProductRecord& record) {
-    return has_common_key(download.keys, record.keys);
-  };
-  if (products.own_product || std::ranges::any_of(products.other_products, has_key)) return true;
-  return std::ranges::none_of(download.files,
-                              [&](const auto& file) { return files.find_entry(file.first).has_value(); });
-}
-
 void rename_partial_files(FileSystem& file_system, const StagingLocations& locations,
                           const PartialDownload& download, const CommitPlan& plan, const FileTable& files,
                           const PathList& kept_names) {
@@ -95,7 +66,7 @@ void rename_partial_files(FileSystem& file_system, const StagingLocations& locat
     const std::optional<size_t> index = files.find_entry(path);
     if (!index || !has_staged_bytes(plan, files, files.get_entries()[*index])) continue;
     const TreeEntry& entry = files.get_entries()[*index];
-    const std::string new_name = get_staged_name(entry);
+    const std::string new_name = get_staged_name(plan, entry);
     if (new_name == old_name || kept_names.contains(old_name) || kept_names.contains(new_name)) continue;
     const StagingLocation location = locations.get_location(plan, plan.entries[*index].location_index);
     const auto status = file_system.get_link_status(location.get_path(old_name)).value_or(std::nullopt);

@@ -1,5 +1,6 @@
-// Which product each staged file of an unfinished download belongs to. A fetch then keeps the files of the
-// other products in its output. The records only save downloads, so every function ignores errors. All block.
+// Which version each staged file of an unfinished download belongs to. A fetch then keeps the files of the
+// other components in its output. The records only save downloads, so every function ignores errors. All
+// block.
 #pragma once
 
 #include "update/staging_locations.hpp"
@@ -8,7 +9,7 @@ namespace rankcast {
 
 struct PartialDownload {
   std::filesystem::path record_path;
-  ProductKeys keys;
+  Provenance provenance;
   std::vector<std::pair<std::string, std::string>> files;  ///< Each path, and its staged name.
 };
 
@@ -20,11 +21,6 @@ void record_partial_download(const StateDirectory& state, const CommitPlan& plan
 
 /// Removes the record of `plan`, but not its files.
 void remove_partial_download(const StateDirectory& state, const CommitPlan& plan);
-void remove_partial_downloads(const StateDirectory& state);
-
-/// Returns whether `download` is of another product than the version with `files`.
-bool is_other_product_download(const PartialDownload& download, const InstalledProducts& products,
-                               const FileTable& files);
 
 /// Gives each file of `download` the name under which `plan` stages its path, unless that is in use.
 /// `file_system` is confined to the output.

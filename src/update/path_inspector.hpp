@@ -17,11 +17,26 @@ inline std::string convert_to_lower_case(std::string path) {
   return path;
 }
 
+/// Paths that differ only in case have the same result. It omits the characters outside ASCII.
+inline std::string reduce_spelling(std::string path) {
+  std::erase_if(path, [](unsigned char byte) { return byte >= 0x80; });
+  return convert_to_lower_case(std::move(path));
+}
+
 struct LocalRoot {
   std::filesystem::path path;
 
   /// The installed directories that the user has replaced with links. Only these links are followed.
   PathList relocated_directories;
+
+  /// For each file of the version that another component overrides, the path of its best local copy.
+  std::map<std::string, std::string, std::less<>> overridden_files;
+
+  [[nodiscard]] std::string get_local_path(const TreeEntry& entry) const {
+    std::string entry_path = entry.get_path();
+    const auto copy = overridden_files.find(entry_path);
+    return copy == overridden_files.end() ? entry_path : copy->second;
+  }
 };
 
 /// It assumes that no directory is replaced while it exists. `root` must outlive it.

@@ -8,10 +8,10 @@ namespace {
 class PlainFileEstimator final : public FetchOutput {
  public:
   PlainFileEstimator(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                     std::shared_ptr<PreloadStore> store)
+                     std::shared_ptr<PreloadSet> preloads)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
-        store_(std::move(store)),
+        preloads_(std::move(preloads)),
         tasks_(executor, [this](TimePoint now, const Result<>& result) {
           result ? listener_->handle_output_progress(now, 0) : listener_->handle_output_result(now, result);
         }) {}
@@ -97,7 +97,7 @@ class PlainFileEstimator final : public FetchOutput {
           file_->read_at(uint64_t{next_index_} * kGenerationBytes, buffer) == buffer.size() &&
           std::ranges::equal(compute_sha256(buffer), hashes.subspan(slot * kDigestBytes, kDigestBytes))) {
         equal_bytes_ += buffer.size();
-      } else if (!store_->has_generation({manifest_->content_id, next_index_})) {
+      } else if (!preloads_->has_generation({manifest_->content_id, next_index_})) {
         missing_bytes_ += buffer.size();
       }
     }
@@ -105,7 +105,7 @@ class PlainFileEstimator final : public FetchOutput {
 
   FileSystem* file_system_;
   std::filesystem::path output_path_;
-  std::shared_ptr<PreloadStore> store_;
+  std::shared_ptr<PreloadSet> preloads_;
   DiskTasks tasks_;
   FetchOutputListener* listener_ = nullptr;
   FetchProgress progress_;
@@ -124,9 +124,9 @@ class PlainFileEstimator final : public FetchOutput {
 
 std::shared_ptr<FetchOutput> make_plain_file_estimator(FileSystem& file_system, Executor& executor,
                                                        std::filesystem::path output_path,
-                                                       std::shared_ptr<PreloadStore> store) {
+                                                       std::shared_ptr<PreloadSet> preloads) {
   return std::make_shared<PlainFileEstimator>(file_system, executor, std::move(output_path),
-                                              std::move(store));
+                                              std::move(preloads));
 }
 
 }  // namespace rankcast

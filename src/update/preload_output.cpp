@@ -5,7 +5,6 @@
 #include "update/download_planner.hpp"
 #include "update/preload_reader.hpp"
 #include "update/staged_source.hpp"
-#include "update/version_names.hpp"
 
 namespace rankcast {
 namespace {
@@ -16,17 +15,17 @@ bool is_required(const FrameRequest& request) { return !request.pack->is_optiona
 class PreloadOutput final : public FileOutput {
  public:
   PreloadOutput(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                std::string requested_name, std::shared_ptr<PreloadStore> store)
+                std::string requested_name, std::shared_ptr<PreloadSet> preloads)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
         requested_name_(std::move(requested_name)),
-        store_(std::move(store)),
+        preloads_(std::move(preloads)),
         tasks_(executor, std::bind_front(&PreloadOutput::handle_task_result, this)) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
     listener_ = &listener;
-    is_reading_ = false;
+    is_reading_ = has_store_ = false;
     progress_ = {.content_hash = manifest->content_hash};
     next_sync_time_ = now + kStagingSyncInterval;
     tasks_.cancel_tasks(now, [this, manifest = std::move(manifest),
@@ -37,8 +36,8 @@ class PreloadOutput final : public FileOutput {
       fetcher_.emplace(tasks_, *listener_);
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
-          DiskQueue::kScanAndCommit, [this] { return open_store(); },
-          [this](TimePoint /*now*/) { check_other_product(); });
+          DiskQueue::kScanAndCommit, [this] { return open_stores(); },
+          [this](TimePoint /*now*/) { identify_component(); });
     });
   }
 
@@ -46,7 +45,8 @@ class PreloadOutput final : public FileOutput {
                          std::shared_ptr<const Generation> generation) override {
     if (!is_reading_) return;
     const auto deliver = [=, this](TimePoint /*now*/) { fetcher_->handle_generation(key, generation); };
-    if (!generation) {
+    if (generation && !has_store_) unsaved_generations_.emplace_back(key, generation);
+    if (!generation || !has_store_) {
       deliver(now);
       return;
     }
@@ -93,7 +93,7 @@ class PreloadOutput final : public FileOutput {
 
   /// During the wait for the release, an installation can need their space.
   void release_files() {
-    store_->close_files();
+    preloads_->close_files();
     if (files_lock_) std::exchange(files_lock_, nullptr)->remove_files();
   }
 
@@ -107,14 +107,13 @@ class PreloadOutput final : public FileOutput {
                     [this](TimePoint now) { next_sync_time_ = now + kStagingSyncInterval; });
   }
 
-  /// Sets `other_product_` if the store has a version that the new one is not meant to replace.
-  Result<> open_store() {
+  /// Also selects the store, unless that depends on the component.
+  Result<> open_stores() {
     if (!lock_) {
       RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
       auto lock = StateDirectory::lock_preload(*file_system_, output_path_);
       RANKCAST_RETURN_IF_ERROR(lock);
       lock_ = std::move(*lock);
-      store_->set_directory(StateDirectory::get_preload_directory(*file_system_, output_path_));
     }
     if (!files_lock_) {
       auto lock =
@@ -123,54 +122,67 @@ class PreloadOutput final : public FileOutput {
       RANKCAST_RETURN_IF_ERROR(lock);
       files_lock_ = std::move(*lock);
     }
-    store_->open_existing_contents();
-    const PreloadSource source = store_->get_source();
-    const ContentReference& stored = source.version;
-    if (!overrides_stored_record_) {
-      RANKCAST_RETURN_IF_ERROR(check_record_order(get_reference(*pack_.content), sequence_number_, stored,
-                                                  source.sequence_number));
+    if (store_ && previous_preload_) RANKCAST_RETURN_IF_ERROR(store_->restore_version(*previous_preload_));
+    previous_preload_.reset();
+    preloads_->open_existing_stores();
+    for (const auto& store : preloads_->get_stores()) {
+      const PreloadSource source = store->get_source();
+      if (!overrides_stored_record_) {
+        RANKCAST_RETURN_IF_ERROR(check_record_order(get_reference(*pack_.content), sequence_number_, source.version, source.sequence_number));
+      }
     }
-    const std::string& name = pack_.content->name;
-    // Under embargo, only the names are known. An earlier release has not stored the channel.
-    const std::string& stored_channel = source.requested_name;
-    const bool is_same_product = stored.name.empty() || stored.content_id == pack_.content->content_id ||
-                                 get_parent_path(stored.name) == get_parent_path(name) ||
-                                 are_numbered_alike(stored.name, name) || stored_channel.empty() ||
-                                 stored_channel == requested_name_;
-    if (!previous_preload_ && stored.content_id && stored.content_id != pack_.content->content_id)
-      previous_preload_ = source;
-    other_product_ = is_same_product ? std::nullopt : std::optional(source);
+    // An earlier release has stored no channel, or no name either.
+    store_ = find_store([this](const PreloadSource& source) {
+      return source.version.content_id == pack_.content->content_id || source.version.name == pack_.content->name ||
+             source.requested_name == requested_name_ || source.version.name.empty() || source.requested_name.empty();
+    });
+    if (!store_ && !find_store([](const PreloadSource& /*source*/) { return true; }))
+      store_ = preloads_->get_unused_store();
     return {};
   }
 
-  /// An output has one preload. That of another product stays while it is published.
-  void check_other_product() {
-    if (!other_product_) {
-      begin_version();
-      return;
+  /// Considers only the stores that have a version.
+  [[nodiscard]] std::shared_ptr<PreloadStore> find_store(const std::function<bool(const PreloadSource&)>& is_match) const {
+    for (const auto& store : preloads_->get_stores()) {
+      if (const PreloadSource source = store->get_source(); source.version.content_id && is_match(source)) return store;
     }
-    listener_->look_up_name(
-        other_product_->version.name,
-        [this, other = *other_product_](TimePoint /*now*/, const RecordPointer& record) {
-          if (record && other.is_replaced_by(*record)) {
-            begin_version();
-            return;
-          }
-          const auto error = make_error(
-              ErrorCode::kIo,
-              "{} is preloaded for {}, and is another product than {}; install or discard it first",
-              other.version.name, output_path_.string(), pack_.content->name);
-          tasks_.run_task(DiskQueue::kScanAndCommit, [error] { return Result<>(error); }, {});
-        });
+    return nullptr;
   }
 
-  void begin_version() {
-    tasks_.run_task(
-        DiskQueue::kScanAndCommit,
-        [this] {
-          return store_->begin_version({get_reference(*pack_.content), requested_name_, sequence_number_});
-        },
-        [this](TimePoint /*now*/) { plan_download(); });
+  [[nodiscard]] std::string get_component_name() const {
+    return tree_ && tree_->get_footer().statement ? tree_->get_footer().statement->get_name() : "";
+  }
+
+  void identify_component() {
+    const auto begin_version = [this](TimePoint /*now*/) {
+      tasks_.run_task(DiskQueue::kScanAndCommit, [this] { return begin_stored_version(); },
+                      [this](TimePoint /*now*/) {
+                        has_store_ = true;
+                        plan_download();
+                      });
+    };
+    unsaved_generations_.clear();
+    planner_.reset();
+    tree_.reset();
+    if (store_ || pack_.content->format != ContentFormat::kTree) {
+      begin_version({});
+    } else {
+      tree_.emplace(pack_, *fetcher_).fetch_footer(begin_version);
+    }
+  }
+
+  /// Without statements, only a directory can have several components.
+  Result<> begin_stored_version() {
+    const std::string component_name = get_component_name();
+    if (!store_ && (!component_name.empty() || !file_system_->get_status(output_path_).value_or(std::nullopt).value_or(FileStatus()).is_directory))
+      store_ = find_store([&](const PreloadSource& source) { return source.component_name == component_name; });
+    if (!store_) store_ = preloads_->get_unused_store();
+    const PreloadSource source = store_->get_source();
+    if (source.version.content_id && source.version.content_id != pack_.content->content_id) previous_preload_ = source;
+    RANKCAST_RETURN_IF_ERROR(store_->begin_version({get_reference(*pack_.content), requested_name_, sequence_number_, component_name}));
+    for (const auto& [key, generation] : unsaved_generations_)
+      RANKCAST_RETURN_IF_ERROR(store_->save_generation(key, generation->get_bytes()));
+    return {};
   }
 
   void plan_download() {
@@ -258,6 +270,7 @@ class PreloadOutput final : public FileOutput {
     RANKCAST_RETURN_IF_ERROR(
         store_->check_free_space(missing_bytes, installation, store_->count_unused_bytes(content_ids)));
     previous_preload_.reset();
+    RANKCAST_RETURN_IF_ERROR(store_->set_component_name(get_component_name()));
     return store_->remove_unused_contents(content_ids);
   }
 
@@ -281,10 +294,10 @@ class PreloadOutput final : public FileOutput {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::string requested_name_;
-  std::shared_ptr<PreloadStore> store_;
+  std::shared_ptr<PreloadSet> preloads_;
+  std::shared_ptr<PreloadStore> store_;  ///< Null until one of `preloads_` is selected.
   std::shared_ptr<StateLock> lock_;
   std::shared_ptr<StateLock> files_lock_;
-  std::optional<PreloadSource> other_product_;
   /// What begin_version() replaces, while its contents are complete. A failure restores it.
   std::optional<PreloadSource> previous_preload_;
   uint64_t sequence_number_ = 0;
@@ -302,6 +315,10 @@ class PreloadOutput final : public FileOutput {
   std::atomic<uint64_t> found_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   bool is_reading_ = false;
+  bool has_store_ = false;
+
+  /// The footer, if it has arrived before `has_store_`.
+  std::vector<std::pair<GenerationKey, std::shared_ptr<const Generation>>> unsaved_generations_;
 };
 
 }  // namespace
@@ -310,10 +327,10 @@ std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executo
                                                 const std::filesystem::path& output_path,
                                                 std::string requested_name) {
   const std::filesystem::path path = remove_trailing_separator(output_path);
-  const auto store =
-      std::make_shared<PreloadStore>(file_system, StateDirectory::get_preload_directory(file_system, path));
+  const auto preloads =
+      std::make_shared<PreloadSet>(file_system, path);
   return add_preload_reader(
-      std::make_unique<PreloadOutput>(file_system, executor, path, std::move(requested_name), store), store,
+      std::make_unique<PreloadOutput>(file_system, executor, path, std::move(requested_name), preloads), preloads,
       PreloadRole::kPreload, executor, file_system, path);
 }
 

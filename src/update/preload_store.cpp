@@ -17,6 +17,9 @@ constexpr const char* kRequestedNameFileName = "requested-name";
 /// It holds the version, a space and the number, because an earlier release replaces only the file `name`.
 constexpr const char* kSequenceFileName = "sequence-number";
 
+/// It holds the version, a space and the name of its component.
+constexpr const char* kComponentFileName = "component";
+
 }  // namespace
 
 bool PreloadSource::is_replaced_by(const NameRecord& record) const {
@@ -75,6 +78,8 @@ void PreloadStore::open_existing_contents() {
   if (reference && reference->content_id == source_.version.content_id) source_.version = *reference;
   source_.requested_name = read_text(kRequestedNameFileName);
   const std::string prefix = to_string(source_.version) + " ";
+  if (const std::string text = read_text(kComponentFileName); text.starts_with(prefix))
+    source_.component_name = text.substr(prefix.size());
   if (const std::string text = read_text(kSequenceFileName); text.starts_with(prefix)) {
     const std::string_view digits = std::string_view(text).substr(prefix.size());
     std::from_chars(digits.begin(), digits.end(), source_.sequence_number);
@@ -116,8 +121,20 @@ Result<> PreloadStore::begin_version(const PreloadSource& source) {
   RANKCAST_RETURN_IF_ERROR(replace_whole_file(
       *file_system_, directory_ / kSequenceFileName,
       as_byte_span(fmt::format("{} {}", to_string(source.version), source.sequence_number))));
+  RANKCAST_RETURN_IF_ERROR(write_component_name());
   return replace_whole_file(*file_system_, directory_ / kNameFileName,
                             as_byte_span(to_string(source_.version)));
+}
+
+Result<> PreloadStore::write_component_name() {
+  if (source_.component_name.empty()) return {};
+  return replace_whole_file(*file_system_, directory_ / kComponentFileName, as_byte_span(fmt::format("{} {}", to_string(source_.version), source_.component_name)));
+}
+
+Result<> PreloadStore::set_component_name(const std::string& component_name) {
+  const std::scoped_lock lock(mutex_);
+  source_.component_name = component_name;
+  return write_component_name();
 }
 
 Result<> PreloadStore::restore_version(const PreloadSource& source) {
@@ -190,11 +207,6 @@ Result<> PreloadStore::check_free_space(uint64_t missing_bytes, std::span<const 
       ErrorCode::kIo,
       "the preload needs {} bytes in {} and its installation at least {} more, but only {} are free",
       missing_bytes, directory_.string(), installation_bytes, *free_bytes + removable_bytes);
-}
-
-bool PreloadStore::is_blocking_space(uint64_t required_bytes) const {
-  const uint64_t free_bytes = file_system_->get_free_space(directory_).value_or(required_bytes);
-  return required_bytes > free_bytes && required_bytes <= free_bytes + count_stored_bytes();
 }
 
 uint64_t PreloadStore::count_stored_bytes() const {

@@ -19,6 +19,7 @@ struct PreloadSource {
   ContentReference version;      ///< The name is empty if an earlier release has written the preload.
   std::string requested_name;    ///< Its channel, if it has one.
   uint64_t sequence_number = 0;  ///< Of the name of the version, or 0 if it is unknown.
+  std::string component_name;    ///< See ComponentStatement::get_name(). It is empty if it is unknown.
 
   /// An outdated router can have an earlier record of the name, which also lacks the content.
   [[nodiscard]] bool is_replaced_by(const NameRecord& record) const;
@@ -29,9 +30,6 @@ class PreloadStore {
   PreloadStore(FileSystem& file_system, std::filesystem::path directory)
       : file_system_(&file_system), directory_(std::move(directory)) {}
 
-  /// Only the methods that read generations may run at the same time. open_existing_contents() must follow.
-  void set_directory(std::filesystem::path directory) { directory_ = std::move(directory); }
-
   /// Forgets what it has read before, and opens the existing files for reading. The store is only a cache, so
   /// it ignores errors.
   void open_existing_contents();
@@ -39,6 +37,9 @@ class PreloadStore {
   /// Makes the version of `source` the preloaded one. The contents of an earlier preload stay until
   /// remove_unused_contents().
   Result<> begin_version(const PreloadSource& source);
+
+  /// Sets PreloadSource::component_name of the version.
+  Result<> set_component_name(const std::string& component_name);
 
   /// Removes the contents that are new since begin_version(), and returns to the earlier `source`.
   Result<> restore_version(const PreloadSource& source);
@@ -60,8 +61,6 @@ class PreloadStore {
   [[nodiscard]] Result<> check_free_space(uint64_t missing_bytes, std::span<const VolumeSpace> installation,
                                           uint64_t removable_bytes) const;
 
-  /// Returns whether `required_bytes` are not free, but can be without the store.
-  [[nodiscard]] bool is_blocking_space(uint64_t required_bytes) const;
   [[nodiscard]] uint64_t count_stored_bytes() const;
 
   /// Drops up to `size_bytes` from the end of the largest file. Returns false if it frees nothing.
@@ -94,7 +93,8 @@ class PreloadStore {
   /// The formats of Windows may lack sparse files.
   [[nodiscard]] bool may_allocate_holes() const;
 
-  // The next five need the lock.
+  // The next six need the lock.
+  Result<> write_component_name();
   Result<> remove_content(const ContentId& content_id);
   [[nodiscard]] std::vector<ContentId> list_unused_contents(const std::set<ContentId>& content_ids) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;

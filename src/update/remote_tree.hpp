@@ -4,6 +4,7 @@
 #include "tree/ancestor.hpp"
 #include "tree/chunk.hpp"
 #include "update/index_cache.hpp"
+#include "update/provenance.hpp"
 #include "update/remote_rollback.hpp"
 
 namespace rankcast {
@@ -56,6 +57,11 @@ class RemoteTree {
   /// Returns the SHA-256 of a single file, or of the content of a directory.
   [[nodiscard]] Digest get_version_hash() const {
     return index_.file_hash.value_or(pack_.content->content_hash);
+  }
+
+  /// It needs the index, and hashes its file table.
+  [[nodiscard]] Provenance make_provenance(const std::string& requested_name) const {
+    return rankcast::make_provenance(pack_.content->name, requested_name, footer_.statement, index_.files);
   }
   [[nodiscard]] bool lacks_key() const { return pack_.content->is_embargoed() && !pack_.key; }
   [[nodiscard]] bool is_plain_file() const { return pack_.content->format != ContentFormat::kTree; }

@@ -1,8 +1,11 @@
 #include "update/staged_commit.hpp"
 
 #include "base/geometry.hpp"
+#include "update/parked_versions.hpp"
 #include "update/staged_source.hpp"
+#include "update/staging_planner.hpp"
 #include "update/state_file.hpp"
+#include "update/version_commit.hpp"
 
 namespace rankcast {
 namespace {
@@ -44,7 +47,7 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   if (*commit) {
     RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
     auto& [plan, index] = **commit;
-    return DirectoryCommit(state, locations, index, plan).commit_staged_plan();
+    return commit_version(state, locations, index, PlanAge::kStaged, plan);
   }
   const Result<RecoveryAction> action = recover_directory(state, locations);
   RANKCAST_RETURN_IF_ERROR(action);
@@ -57,7 +60,60 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   return commit_staged_file(state, *record, fetch_id);
 }
 
+/// Also removes the parked versions that are withdrawn.
+Result<std::vector<std::filesystem::path>> list_valid_parked_directories(const StateDirectory& state) {
+  FileSystem& file_system = state.get_file_system();
+  std::vector<std::filesystem::path> directories;
+  for (const std::filesystem::path& directory : list_parked_directories(file_system, state.get_path())) {
+    if (is_staged_source_withdrawn(file_system, directory)) {
+      RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
+    } else {
+      directories.push_back(directory);
+    }
+  }
+  return directories;
+}
+
+Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
+  const auto directories = list_valid_parked_directories(state);
+  RANKCAST_RETURN_IF_ERROR(directories);
+  const CommitLog log(state.get_file_system(), state.get_path());
+  Result<> result = commit_staged_version(state, locations, fetch_id);
+  if (!result && result.error().code == ErrorCode::kNotFound && !directories->empty() && log.find_phase() == std::nullopt)
+    result = {};
+  for (const std::filesystem::path& directory : *directories) {
+    RANKCAST_RETURN_IF_ERROR(result);
+    RANKCAST_RETURN_IF_ERROR(unpark_version(state, directory));
+    result = commit_staged_version(state, locations, fetch_id);
+  }
+  return result;
+}
+
 }  // namespace
+
+Result<> select_staged_version(const StateDirectory& state, const Provenance& provenance) {
+  FileSystem& file_system = state.get_file_system();
+  const auto is_other_component = [&](const CommitPlan& plan) {
+    return plan.provenance.statement && !supersedes_pending_version(provenance, plan.provenance);
+  };
+  const auto staged = read_stored_commit(state, CommitPhase::kStaged);
+  RANKCAST_RETURN_IF_ERROR(staged);
+  if (*staged) {
+    const auto& [plan, index] = **staged;
+    // After a failed commit, the plan can have entries of other components.
+    if (!is_other_component(plan) || plan.recorded_index) return {};
+    RANKCAST_RETURN_IF_ERROR(park_staged_version(state, list_staged_entry_names(index.files, plan)));
+  }
+  const auto directories = list_valid_parked_directories(state);
+  RANKCAST_RETURN_IF_ERROR(directories);
+  for (const std::filesystem::path& directory : *directories) {
+    const auto parked = CommitLog(file_system, directory).read_plan(CommitPhase::kStaged);
+    RANKCAST_RETURN_IF_ERROR(parked);
+    if (!*parked) RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
+    if (*parked && !is_other_component((*parked)->plan)) return unpark_version(state, directory);
+  }
+  return {};
+}
 
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
                             StagingArea& staging, uint64_t size_bytes, const Digest& file_hash,
@@ -66,6 +122,7 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state->get_path()).remove_plan());
+  RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state->get_path() / kParkedDirectoryName));
   RANKCAST_RETURN_IF_ERROR(remove_staging_records(*state));
   RANKCAST_RETURN_IF_ERROR(record_source());
   return write_state_file(file_system, state->get_path() / kStagedFileRecordName,
@@ -101,7 +158,7 @@ Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);
-  Result<> result = commit_staged_version(*state, locations, fetch_id);
+  Result<> result = commit_staged_versions(*state, locations, fetch_id);
   if (result) std::ignore = remove_staging_records(*state);
   state->remove_if_empty();
   if (!result && result.error().code == ErrorCode::kIo)

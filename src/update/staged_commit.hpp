@@ -19,7 +19,11 @@ Result<> remove_staging_records(const StateDirectory& state);
 /// Follows the removal of a directory's staged plan. It keeps the source of a staged single file.
 Result<> remove_unused_staged_source(const StateDirectory& state);
 
-/// Hashes the staged files again, and commits them. Returns the displaced paths. The error is
+/// Parks the staged version if it is of another component than `provenance`, and unparks the one of that
+/// component. The output must have no unfinished commit.
+Result<> select_staged_version(const StateDirectory& state, const Provenance& provenance);
+
+/// Hashes the staged files again, and commits them, one component after the other. Returns the displaced paths. The error is
 /// ErrorCode::kNotFound if nothing is staged, or see check_staged_source(). For `fetch_id`, see
 /// StagingArea::open().
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "client/channel_state.hpp"
+#include "update/parked_versions.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -102,22 +103,22 @@ bool has_staged_source(FileSystem& file_system, const std::filesystem::path& out
   return file_system.get_link_status(path).value_or(FileStatus()).has_value();
 }
 
-std::optional<ContentReference> read_staged_version(FileSystem& file_system,
-                                                    const std::filesystem::path& output_path) {
-  const auto fields = read_source_fields(file_system, StateDirectory::find_path(file_system, output_path));
-  const Result<ContentReference> version =
-      parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
-  return version ? std::optional(*version) : std::nullopt;
-}
-
-uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path) {
-  const auto fields = read_source_fields(file_system, StateDirectory::find_path(file_system, output_path));
-  uint64_t sequence_number = 0;
-  if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
-    const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
-    std::from_chars(digits.begin(), digits.end(), sequence_number);
+std::vector<StagedPublication> list_staged_publications(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  std::vector<std::filesystem::path> directories = list_parked_directories(file_system, state_path);
+  directories.push_back(state_path);
+  std::vector<StagedPublication> publications;
+  for (const std::filesystem::path& directory : directories) {
+    const auto fields = read_source_fields(file_system, directory);
+    const Result<ContentReference> version = parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
+    if (!version) continue;
+    StagedPublication& publication = publications.emplace_back(*version, 0, directory, directory != state_path);
+    if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
+      const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
+      std::from_chars(digits.begin(), digits.end(), publication.sequence_number);
+    }
   }
-  return sequence_number;
+  return publications;
 }
 
 Result<> check_record_order(const ContentReference& version, uint64_t sequence_number,
@@ -135,9 +136,15 @@ std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_syste
   return fields.empty() ? std::nullopt : std::optional(get_withdrawal_path(state_path, fields));
 }
 
-bool is_staged_source_withdrawn(const StateDirectory& state) {
-  const auto path = find_withdrawal_path(state.get_file_system(), state.get_path());
-  return path && state.get_file_system().get_link_status(*path).value_or(std::nullopt);
+bool is_staged_source_withdrawn(FileSystem& file_system, const std::filesystem::path& state_path) {
+  const auto path = find_withdrawal_path(file_system, state_path);
+  return path && file_system.get_link_status(*path).value_or(std::nullopt);
+}
+
+void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path) {
+  if (file_system.get_link_status(path).value_or(std::nullopt)) return;
+  if (file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {}))
+    std::ignore = file_system.sync_directory(path.parent_path());
 }
 
 Result<> check_staged_source(const StateDirectory& state) {

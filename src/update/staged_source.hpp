@@ -29,12 +29,14 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
 /// It is also true if the record is damaged.
 bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path);
 
-/// Returns no value if no version is staged.
-std::optional<ContentReference> read_staged_version(FileSystem& file_system,
-                                                    const std::filesystem::path& output_path);
+struct StagedPublication {
+  ContentReference version;
+  uint64_t sequence_number = 0;  ///< 0 if an earlier release has staged it.
+  std::filesystem::path directory;  ///< It holds the source.
+  bool is_parked = false;  ///< See parked_versions.hpp.
+};
 
-/// Returns 0 if no version is staged, or if an earlier release has staged it.
-uint64_t read_staged_sequence_number(FileSystem& file_system, const std::filesystem::path& output_path);
+std::vector<StagedPublication> list_staged_publications(FileSystem& file_system, const std::filesystem::path& output_path);
 
 /// Fails with ErrorCode::kUnavailable if `known`, which the output has stored at `known_number`, is a later
 /// publication of the name of `version`. That record is then an outdated router's.
@@ -45,7 +47,10 @@ Result<> check_record_order(const ContentReference& version, uint64_t sequence_n
 /// command that lacks the lock can create it.
 std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
                                                           const std::filesystem::path& state_path);
-bool is_staged_source_withdrawn(const StateDirectory& state);
+bool is_staged_source_withdrawn(FileSystem& file_system, const std::filesystem::path& state_path);
+
+/// Creates that file. It ignores errors.
+void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path);
 
 /// Fails with ErrorCode::kNotFound if the source is marked as withdrawn, or if the console has since saved a
 /// record that moves the channel elsewhere.

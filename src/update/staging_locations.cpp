@@ -4,7 +4,7 @@
 
 #include "client/staging_area.hpp"
 #include "update/displacement_log.hpp"
-#include "update/partial_downloads.hpp"
+#include "update/parked_versions.hpp"
 #include "update/state_file.hpp"
 
 namespace rankcast {
@@ -24,12 +24,12 @@ bool is_temporary_name(std::string_view name) {
 
 }  // namespace
 
-ShortHash compute_staged_name_hash(const TreeEntry& entry) {
-  return compute_short_hash(as_byte_span(
-      fmt::format("{} {} {}", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path())));
+ShortHash compute_staged_name_hash(const CommitPlan& plan, const TreeEntry& entry) {
+  const std::optional<ComponentStatement>& statement = plan.provenance.statement;
+  return compute_short_hash(as_byte_span(fmt::format("{}{} {} {}", statement ? statement->get_name() + ' ' : "", static_cast<int>(entry.type), entry.range.size_bytes, entry.get_path())));
 }
 
-std::string get_staged_name(const TreeEntry& entry) { return format_hex(compute_staged_name_hash(entry)); }
+std::string get_staged_name(const CommitPlan& plan, const TreeEntry& entry) { return format_hex(compute_staged_name_hash(plan, entry)); }
 
 std::string get_backup_name(std::string_view path) {
   return std::string(kBackupPrefix) + format_hex(compute_short_hash(as_byte_span(path)));
@@ -65,17 +65,22 @@ Result<PathList> StagingLocations::read_directory_list() const {
 }
 
 Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
+  const Result<PathList> parked_names = read_parked_names(state_->get_file_system(), state_->get_path());
+  RANKCAST_RETURN_IF_ERROR(parked_names);
+  const NameFilter is_kept = [&](const StagingLocation& location, std::string_view name) {
+    return parked_names->contains(name) || (is_used && is_used(location, name));
+  };
   const auto directories = read_directory_list();
   RANKCAST_RETURN_IF_ERROR(directories);
   for (const std::string& directory : *directories) {
     RANKCAST_RETURN_IF_ERROR(sweep_location(
-        get_output_location(remove_trailing_separator(state_->get_output_path() / directory)), is_used));
+        get_output_location(remove_trailing_separator(state_->get_output_path() / directory)), is_kept));
   }
   RANKCAST_RETURN_IF_ERROR(sweep_location(get_state_probe_location(), {}));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()}) {
     // The sweep would otherwise empty the target of the link.
     if (!state_->get_file_system().read_link(location.directory))
-      RANKCAST_RETURN_IF_ERROR(sweep_location(location, is_used));
+      RANKCAST_RETURN_IF_ERROR(sweep_location(location, is_kept));
   }
   return {};
 }
@@ -110,6 +115,7 @@ Result<> StagingLocations::remove_all_entries() {
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
     RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));
+  if (!list_parked_directories(file_system, state_->get_path()).empty()) return {};
   // The sweep has skipped a moved directory whose disk is not mounted.
   const auto directories = read_directory_list();
   RANKCAST_RETURN_IF_ERROR(directories);

@@ -23,9 +23,9 @@ inline StagingLocation get_output_location(const std::filesystem::path& director
   return {directory, kOutputStagingPrefix};
 }
 
-/// It depends on the entry's path, size and type, so that a later fetch finds the file.
-ShortHash compute_staged_name_hash(const TreeEntry& entry);
-std::string get_staged_name(const TreeEntry& entry);
+/// It depends only on the component and on the entry's path, size and type, so a later fetch finds the file.
+ShortHash compute_staged_name_hash(const CommitPlan& plan, const TreeEntry& entry);
+std::string get_staged_name(const CommitPlan& plan, const TreeEntry& entry);
 
 /// An entry whose name starts with it has been in the output, and can be the user's.
 inline constexpr std::string_view kBackupPrefix = "old-";
@@ -49,12 +49,15 @@ class StagingLocations {
     return get_output_location(state_->get_path());
   }
   [[nodiscard]] StagingLocation get_location(const CommitPlan& plan, LocationIndex index) const;
+  [[nodiscard]] std::filesystem::path get_staged_path(const CommitPlan& plan, const TreeEntry& entry, const EntryPlan& entry_plan) const {
+    return get_location(plan, entry_plan.location_index).get_path(get_staged_name(plan, entry));
+  }
 
   /// Durably lists subdirectories of the output before they get temporary entries.
   [[nodiscard]] Result<> add_directories(std::span<const std::string> directories) const;
 
-  /// Removes the temporary entries, except those that `is_used` selects. Backups are displaced instead, so
-  /// there must be no unfinished commit.
+  /// Removes the temporary entries, except those that `is_used` selects and those of parked versions.
+  /// Backups are displaced instead, so there must be no unfinished commit.
   Result<> remove_unused_entries(const NameFilter& is_used);
 
   /// Also removes the provisional root, the staging and backup directories, the list, the spool, and the

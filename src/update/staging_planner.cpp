@@ -17,7 +17,7 @@ StagedNames list_staged_names(const FileTable& files, const CommitPlan& plan) {
   for (size_t index = 0; index < plan.entries.size(); ++index) {
     const TreeEntry& entry = files.get_entries()[index];
     if (plan.entries[index].action == EntryAction::kInstall && is_file_type(entry.type))
-      names.emplace(get_staged_name(entry), index);
+      names.emplace(get_staged_name(plan, entry), index);
   }
   return names;
 }
@@ -188,7 +188,7 @@ PathList list_staged_entry_names(const FileTable& files, const CommitPlan& plan)
   for (const TreeEntry& entry : files.get_entries()) {
     if (plan.entries[files.get_entry_index(entry)].action == EntryAction::kInstall &&
         entry.type != EntryType::kDirectory)
-      names.insert(get_staged_name(entry));
+      names.insert(get_staged_name(plan, entry));
   }
   return names;
 }
@@ -249,7 +249,7 @@ Result<> allocate_staged_files(FileSystem& file_system, const StagingLocations& 
       continue;
     }
     const std::filesystem::path path =
-        locations.get_location(plan, entry_plan.location_index).get_path(get_staged_name(entry));
+        locations.get_staged_path(plan, entry, entry_plan);
     RANKCAST_RETURN_IF_ERROR(
         file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {})
             .and_then([&](const auto& file) { return file->reserve_space(size_bytes); }));

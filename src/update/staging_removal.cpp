@@ -2,7 +2,8 @@
 
 #include "client/staging_area.hpp"
 #include "update/directory_commit.hpp"
-#include "update/preload_store.hpp"
+#include "update/parked_versions.hpp"
+#include "update/preload_set.hpp"
 #include "update/staged_commit.hpp"
 
 namespace rankcast {
@@ -45,6 +46,11 @@ Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) 
     return tl::unexpected(action.error());
   RANKCAST_RETURN_IF_ERROR(log.remove_plan());
   RANKCAST_RETURN_IF_ERROR(remove_staging_records(state));
+  if (scope == RemovalScope::kStagedVersionAndPreload) {
+    for (const std::filesystem::path& directory : list_parked_directories(file_system, state.get_path()))
+      RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
+    RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state.get_path() / kParkedDirectoryName));
+  }
   if (scope != RemovalScope::kStagingRecords) RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
   if (scope == RemovalScope::kStagedVersionAndPreload) RANKCAST_RETURN_IF_ERROR(action);
   return {};
@@ -68,12 +74,6 @@ Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::p
   if (preload_lock != nullptr) preload_lock->remove_files();
   state->remove_if_empty();
   return result;
-}
-
-void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path) {
-  if (file_system.get_link_status(path).value_or(std::nullopt)) return;
-  if (file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {}))
-    std::ignore = file_system.sync_directory(path.parent_path());
 }
 
 }  // namespace
@@ -113,9 +113,10 @@ Result<> write_with_preload_space(FileSystem& file_system, const std::filesystem
   if (!lacks_space()) return result;
   const auto lock = StateDirectory::lock_preload_files(file_system, output_path);
   if (!lock) return result;
-  PreloadStore store(file_system, StateDirectory::get_preload_directory(file_system, output_path));
-  for (int count = 0; count < kMaxStepCount && lacks_space() && store.shrink_largest_file(kStepBytes);
-       ++count)
+  PreloadSet preloads(file_system, output_path);
+  preloads.open_existing_stores();
+  preloads.close_files();
+  for (int count = 0; count < kMaxStepCount && lacks_space() && preloads.shrink_largest_file(kStepBytes); ++count)
     result = write_file();
   if (*lock) (*lock)->remove_files();
   return result;

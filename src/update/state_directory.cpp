@@ -63,6 +63,20 @@ Result<> check_output_link(FileSystem& file_system, const std::filesystem::path&
                     output_path.string());
 }
 
+std::vector<std::filesystem::path> list_partial_download_paths(const StateDirectory& state) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::string& name :
+       state.get_file_system().list_directory(state.get_path()).value_or(std::vector<std::string>())) {
+    if (name.starts_with(kPartialDownloadPrefix)) paths.push_back(state.get_path() / name);
+  }
+  return paths;
+}
+
+void remove_partial_downloads(const StateDirectory& state) {
+  for (const std::filesystem::path& path : list_partial_download_paths(state))
+    std::ignore = state.get_file_system().remove_file(path);
+}
+
 std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
                                                 const std::filesystem::path& output_path) {
   std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);

@@ -11,6 +11,17 @@ inline constexpr std::string_view kPreloadDirectoryName = "preload";
 inline constexpr std::string_view kSpoolFileName = "spool";  ///< See DeltaSpool.
 inline constexpr std::string_view kChannelDirectorySuffix = ".rankcast-channels";
 
+/// This file is in the root of a directory while it holds parts of two versions.
+inline constexpr std::string_view kUpdateMarkerName = ".rankcast-updating";
+
+inline constexpr std::string_view kStagedLogName = "commit.staged";  ///< See CommitLog.
+
+/// It exists only while it equals the log.
+inline constexpr std::string_view kLogCopyName = "commit-copy";
+
+/// The hash of the version's name follows it.
+inline constexpr std::string_view kPartialDownloadPrefix = "partial-";
+
 /// State format 1 has this list of paths without hashes. Its cached index then serves as the record.
 inline constexpr std::string_view kFormat1PathListName = "installed";
 
@@ -93,5 +104,11 @@ class StateDirectory {
   std::filesystem::path path_;
   std::shared_ptr<StateLock> lock_;
 };
+
+/// See PartialDownload.
+std::vector<std::filesystem::path> list_partial_download_paths(const StateDirectory& state);
+
+/// Removes those records, but not their files. It ignores errors.
+void remove_partial_downloads(const StateDirectory& state);
 
 }  // namespace rankcast

@@ -82,4 +82,12 @@ Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::pa
   return bytes;
 }
 
+bool has_state_fields(FileSystem& file_system, const std::filesystem::path& path,
+                      const BlockSource& write_fields) {
+  Sha256 hash;
+  write_fields([&](ByteSpan block) { hash.add_bytes(block); });
+  return read_state_file(file_system, path).map([](const Bytes& fields) { return compute_sha256(fields); }) ==
+         hash.finish_digest();
+}
+
 }  // namespace rankcast

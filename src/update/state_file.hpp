@@ -28,6 +28,10 @@ Result<> write_copied_state_file(FileSystem& file_system, const std::filesystem:
 /// Returns the fields. They are empty if the file is missing, damaged, or has an unreadable block.
 Result<Bytes> read_state_file(FileSystem& file_system, const std::filesystem::path& path);
 
+/// Returns whether the file is intact, and has the fields of `write_fields`.
+bool has_state_fields(FileSystem& file_system, const std::filesystem::path& path,
+                      const BlockSource& write_fields);
+
 template <class Strings>
 void write_string_list(BlockWriter& blocks, const Strings& strings) {
   blocks.get_writer().write_varint(strings.size());

@@ -28,7 +28,21 @@ DiskTasks::Completion TreeUpdate::continue_with(void (TreeUpdate::*step)()) {
 
 void TreeUpdate::scan_output() {
   local_->scan_entries(*tasks_, std::bind_front(&StagedPieces::count_installed_piece, &staged_),
-                       continue_with(&TreeUpdate::prepare_staging));
+                       continue_with(&TreeUpdate::adopt_unrecorded_version));
+}
+
+void TreeUpdate::adopt_unrecorded_version() {
+  if (!installation_->may_have_unrecorded_version(*local_)) {
+    prepare_staging();
+    return;
+  }
+  const auto record_version = [this](const std::string& name, const TreeIndex* index) {
+    tasks_->run_task(
+        DiskQueue::kScanAndCommit,
+        [=, this] { return index != nullptr ? installation_->adopt_version(name, *index) : Result<>(); },
+        continue_with(&TreeUpdate::prepare_staging));
+  };
+  adoption_search_.emplace(*remote_, *local_, record_version).find_version();
 }
 
 void TreeUpdate::prepare_staging() {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "update/adoption_search.hpp"
 #include "update/installation.hpp"
 #include "update/piece_reuse.hpp"
 
@@ -30,6 +31,7 @@ class TreeUpdate {
 
   DiskTasks::Completion continue_with(void (TreeUpdate::*step)());
   void scan_output();
+  void adopt_unrecorded_version();
   void prepare_staging();
   void scan_staging();
   void reuse_local_pieces();
@@ -46,6 +48,7 @@ class TreeUpdate {
   StagedPieces staged_{remote_->get_index().files,
                        std::bind_front(&Installation::open_staged_file, installation_)};
   std::optional<LocalTree> local_;
+  std::optional<AdoptionSearch> adoption_search_;
   OutputPhase phase_ = OutputPhase::kScanning;
   std::atomic<uint64_t> disk_bytes_ = kUnknownDiskBytes;
   std::optional<TimePoint> next_sync_time_;

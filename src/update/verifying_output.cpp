@@ -3,6 +3,7 @@
 #include "client/output_comparison.hpp"
 #include "update/commit_log.hpp"
 #include "update/format_dispatcher.hpp"
+#include "update/installed_versions.hpp"
 #include "update/local_tree.hpp"
 #include "update/tree_output.hpp"
 
@@ -46,12 +47,14 @@ class TreeVerifier final : public TreeOutput {
           tasks, [&](PieceIndex index) { intact_bytes_ += files.get_piece_range(index).size_bytes; },
           completion);
     };
-    tasks.run_task(
-        DiskQueue::kScanAndCommit, [this, &tree] { return open_local_tree(tree.get_index()); }, scan_entries);
+    tasks.run_task(DiskQueue::kScanAndCommit, [this, &tree] { return open_local_tree(tree); }, scan_entries);
   }
 
-  Result<> open_local_tree(const TreeIndex& index) {
-    local_.emplace(*target_.file_system, read_local_root(*target_.file_system, target_.path, index), index)
+  Result<> open_local_tree(const RemoteTree& tree) {
+    const TreeIndex& index = tree.get_index();
+    local_
+        .emplace(*target_.file_system,
+                 read_local_root(*target_.file_system, target_.path, tree.make_provenance({}), index), index)
         .require_read_access();
     return {};
   }
@@ -64,7 +67,8 @@ class TreeVerifier final : public TreeOutput {
               .summary = summarize_tree(index.files, index.file_hash)};
     for (const TreeEntry& entry : index.files.get_entries()) {
       const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
-      if (local.has_same_content && (local.type == entry.type || local.has_fixed_mode || index.file_hash))
+      const bool has_mode = !local.has_fixed_mode && !index.file_hash && !local_->get_root().overridden_files.contains(entry.get_path());
+      if (local.has_same_content && (local.type == entry.type || !has_mode))
         continue;
       report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.get_path(),
                                         describe_damage(entry.type, local)});

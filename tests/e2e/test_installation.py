@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import RANKCAST, Content, run_command, run_rankcast, wait_until
+from harness import PORTABLE_RECORDS_NAME, RANKCAST, Content, run_command, run_rankcast, wait_until
 from harness.fail_system_calls import make_failure_prefix
 from test_trees import create_mount_namespace, describe_tree, fetch_tree, publish_version, verify_output
 
@@ -24,7 +24,7 @@ def router(network):
     return network.start_router()
 
 
-def publish_files(network, name, files, *arguments):
+def publish_files(network, name, files, *arguments, **options):
     """A value of `files` is the bytes of a file, or the target of a link. Files under bin/ are executable."""
     root = network.make_path("tree")
     for relative_path, value in files.items():
@@ -36,7 +36,7 @@ def publish_files(network, name, files, *arguments):
             path.write_bytes(value)
             path.chmod(0o755 if relative_path.startswith("bin/") else 0o644)
     content = Content(name, root)
-    publish_version(network, content, *arguments)
+    publish_version(network, content, *arguments, **options)
     return content
 
 
@@ -47,7 +47,8 @@ def run_fetch(network, content, router, output_path, *arguments, expected_code=0
 
 
 def read_files(root):
-    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*")
+            if path.is_file() and path.name != PORTABLE_RECORDS_NAME}
 
 
 def fold_paths(files):
@@ -79,7 +80,8 @@ def test_products_in_one_directory_are_updated_independently(network, router, tm
                 (expansion_name, {"data/moon.pak": b"moon", "license": b"text"}),
                 ("/game/2", game_files)]
     for name, files in versions:
-        run_fetch(network, publish_files(network, name, files), router, tmp_path / "game")
+        content = publish_files(network, name, files, component="moon" if name == expansion_name else "game")
+        run_fetch(network, content, router, tmp_path / "game")
     assert read_files(tmp_path / "game") == versions[1][1] | game_files
 
 
@@ -330,6 +332,7 @@ def test_small_edit_of_a_large_file_is_displaced(network, router, tmp_path):
 def test_numbered_expansions_are_separate_products(network, router, tmp_path, name_format):
     run_fetch(network, publish_files(network, "/game/1", {"game": b"g"}), router, tmp_path / "game")
     for number in (1001, 1002):
-        content = publish_files(network, name_format.format(number), {f"{number}.pak": b"p", "license": b"l"})
+        content = publish_files(network, name_format.format(number), {f"{number}.pak": b"p", "license": b"l"},
+                                component=str(number))
         run_fetch(network, content, router, tmp_path / "game")
     assert set(read_files(tmp_path / "game")) == {"game", "1001.pak", "1002.pak", "license"}

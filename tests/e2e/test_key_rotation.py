@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import Content, run_command, run_rankcast, wait_until
+from harness import DIFF_COMMAND, Content, run_command, run_rankcast, wait_until
 from harness.network import Keys
 from harness.studio import Studio
 from test_reused_data import damage_base
@@ -66,7 +66,7 @@ def test_every_version_survives_the_removal_of_the_old_key(network, kind):
     for version in (first, second):
         fetch = network.start_fetch(version, [studio.router])
         fetch.wait_for_exit()
-        run_command("diff", "-r", version.path, fetch.output_path)
+        run_command(*DIFF_COMMAND, version.path, fetch.output_path)
     for version in (second, first, second):
         assert studio.install_version(version) < MAX_DELTA_BYTES
     studio.change_name("release", embargoed.name)

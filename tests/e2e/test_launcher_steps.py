@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import Content, run_command, run_rankcast
+from harness import DIFF_COMMAND, Content, run_command, run_rankcast
 from test_installation import SAVE, publish_files, read_files, run_fetch
 from test_trees import count_received_bytes, create_mount_namespace, publish_version
 
@@ -64,7 +64,7 @@ def test_commit_refuses_a_bit_flip_that_keeps_the_modification_time(network, rou
     for _ in range(2):  # The second fetch finds the output complete.
         run_fetch(network, content, router, output_path, "--stage")
         run_rankcast("commit", output_path)
-        run_command("diff", "-r", content.path, output_path)
+        run_command(*DIFF_COMMAND, content.path, output_path)
 
 
 @pytest.mark.parametrize("step", ["--stage", "--preload"])
@@ -93,7 +93,7 @@ def test_preload_never_blocks_an_installation_that_fits(network, router, tmp_pat
     run_rankcast("release", content.name, *origin_options, "--key", network.keys.private_key,
                  "--network-key", network.keys.network_key)
     run_fetch(network, content, router, volume_path / "game", "--wait", command_prefix=command_prefix)
-    run_command(*command_prefix, "diff", "-r", content.path, volume_path / "game")
+    run_command(*command_prefix, *DIFF_COMMAND, content.path, volume_path / "game")
 
 
 def test_fetch_reports_a_record_that_no_origin_has_confirmed(network, router):

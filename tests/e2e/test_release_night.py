@@ -115,7 +115,8 @@ def test_runbook_with_full_caches_and_working_consoles(network):
     for router in [routers["edge-1"]] * 3:  # Repeated hits make a cache keep the content.
         network.fetch_content(idle_content, [router])
     build_path.write_bytes(builds[OLD_NAME])
-    run_command(*runbook.make_command('rankcast publish build/ $old "${studio[@]}"\n'
+    run_command(*runbook.make_command('rankcast publish build/ $old --product starfall --component game '
+                                      '"${studio[@]}"\n'
                                       'rankcast channel set $live $old "${studio[@]}"\n'
                                       'rankcast prefetch $old --all "${network[@]}"'))
     launchers = create_consoles()

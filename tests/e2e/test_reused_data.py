@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import Content, run_command
+from harness import DIFF_COMMAND, Content, run_command
 
 
 def publish_base(network, *arguments):
@@ -33,7 +33,7 @@ def assert_first_origin_serves_alone(network, content):
     network.origins[1].kill()
     fetch = network.start_fetch(content, network.origins[:1], "--timeout", 10)
     fetch.wait_for_exit()
-    run_command("diff", "-r", content.path, fetch.output_path)
+    run_command(*DIFF_COMMAND, content.path, fetch.output_path)
 
 
 @pytest.mark.parametrize("damaged_origin_count", [1, 2])

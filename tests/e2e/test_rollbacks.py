@@ -295,7 +295,7 @@ def test_expansion_in_the_same_directory_does_not_hide_the_deltas_of_the_game(st
         return count_received_bytes(studio.run_fetch(name, *arguments))
 
     first, second = studio.publish_edited_versions(2, "--embargo")
-    expansion = publish_files(studio.network, "/expansion", {"maps": os.urandom(7_000_000)})
+    expansion = publish_files(studio.network, "/expansion", {"maps": os.urandom(7_000_000)}, component="moon")
     studio.install_version(first)
     fetch_name(expansion.name)
     assert fetch_name(second.name, "--preload") < MAX_DELTA_BYTES

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, Content, run_command
+from harness import DIFF_COMMAND, SOURCE_DIRECTORY, Content, run_command
 
 FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests/fixtures"
 
@@ -35,13 +35,20 @@ class StoredNetwork:
             network.start_origin("--origin-count", 2, store_directory=self.directory / store_name)
         self.router = network.start_router()
 
-    def install_version(self, kind, number, output_name):
-        """Compares the output with the published version, and returns the received slices."""
-        output_path = self.directory / output_name
-        fetch = self.network.start_fetch(Content(f"/{kind}/{number}", None), [self.router], "--wait",
+    def install_version(self, kind, number, output_name, channel=None, kept_name=None):
+        """Compares the output with the published version, and returns the received slices.
+
+        `kept_name` is a file that stays with a warning, because nothing states that the version replaces it.
+        """
+        output_path, name = self.directory / output_name, f"/{kind}/{number}"
+        if channel:
+            self.network.change_name("channel", "set", channel, name)
+        fetch = self.network.start_fetch(Content(channel or name, None), [self.router], "--wait",
                                          output_path=output_path)
         fetch.wait_for_exit()
-        run_command("diff", "-r", write_version(self.network.make_path(kind), number), output_path)
+        assert not kept_name or "the other files of" in fetch.read_stderr()
+        run_command(*DIFF_COMMAND, *(["-x", kept_name] if kept_name else []),
+                    write_version(self.network.make_path(kind), number), output_path)
         return json.loads(fetch.read_stdout())["slices_received"]
 
 
@@ -57,7 +64,7 @@ def test_stored_versions_are_released_in_order_and_install(stored, kind):
     for number in (3, 4):
         stored.network.change_name("release", f"/{kind}/{number}")
     for number in (1, 2, 3, 4, 2):
-        stored.install_version(kind, number, "updated")
+        stored.install_version(kind, number, "updated", "/live")
         stored.install_version(kind, number, f"fresh-{number}")
 
 
@@ -73,7 +80,8 @@ def test_stored_preloads_install_without_a_download(stored, kind):
 def test_stored_version_is_the_base_of_a_new_one(stored, kind):
     network = stored.network
     source = write_version(network.make_path(kind), 5)
-    network.start_publish(Content(f"/{kind}/5", source), "--base", f"/{kind}/2").wait_for_exit()
+    adoptions = ["--adopt=/tree/1", "--adopt=/tree/2"] if kind == "tree" else []
+    network.start_publish(Content(f"/{kind}/5", source), "--base", f"/{kind}/2", *adoptions).wait_for_exit()
     for number in (1, 5, 2, 5):
         stored.install_version(kind, number, "updated")
     stored.install_version(kind, 5, "fresh")

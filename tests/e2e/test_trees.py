@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness import Content, run_command, run_rankcast, wait_until
+from harness import DIFF_COMMAND, PORTABLE_RECORDS_NAME, Content, run_command, run_rankcast, wait_until
 from harness.network import Keys
 
 MEGABYTE = 1_000_000
@@ -25,7 +25,8 @@ def describe_tree(root):
         if path.is_dir():
             return None
         return hashlib.sha256(path.read_bytes()).digest(), path.stat().st_mode & 0o100
-    return {path.relative_to(root): describe_entry(path) for path in root.rglob("*")}
+    return {path.relative_to(root): describe_entry(path) for path in root.rglob("*")
+            if path.name != PORTABLE_RECORDS_NAME}
 
 
 def create_tree(network, name):
@@ -54,8 +55,8 @@ def derive_tree(network, base, name):
     return Content(name, root)
 
 
-def publish_version(network, content, *arguments):
-    publish = network.start_publish(content, *arguments)
+def publish_version(network, content, *arguments, **options):
+    publish = network.start_publish(content, *arguments, **options)
     publish.wait_for_exit()
     return json.loads(publish.read_stdout())
 
@@ -224,7 +225,7 @@ def test_mount_point_holds_its_own_staging_and_its_space_is_checked(network, rou
     run_command(*command_prefix, "mount", "-o", "remount,size=8m", output_path)
     network.start_fetch(content, [router], output_path=output_path,
                         command_prefix=command_prefix).wait_for_exit()
-    run_command(*command_prefix, "diff", "-r", "--no-dereference", "-x", ".rankcast", content.path,
+    run_command(*command_prefix, *DIFF_COMMAND, "--no-dereference", "-x", ".rankcast", content.path,
                 output_path)
 
 
@@ -244,7 +245,7 @@ def test_update_crosses_mount_points_or_fails_before_its_first_change(network, r
     def fetch_version(content, expected_content, expected_code=0):
         fetch = network.start_fetch(content, [router], output_path=output_path, command_prefix=command_prefix)
         fetch.wait_for_exit(expected_code)
-        run_command(*command_prefix, "diff", "-r", "--no-dereference", "-x", "empty", expected_content.path,
+        run_command(*command_prefix, *DIFF_COMMAND, "--no-dereference", "-x", "empty", expected_content.path,
                     output_path)
         return fetch.read_stderr()
 

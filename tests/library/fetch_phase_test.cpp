@@ -104,7 +104,7 @@ class FetchPhaseTest : public PhaseFixture,
   void SetUp() override {
     ASSERT_EQ(install_version(kOldName), Status::kOk);
     studio::Publisher(publisher_options)
-        .publish_version({new_path, kNewName, {kOldName}, stage.is_embargoed});
+        .publish_version(make_version_request(new_path, kNewName, {kOldName}, stage.is_embargoed));
     Options options = make_fetch_options(kNewName);
     options.waits_for_release = stage.is_embargoed;
     if (lacks_path()) options.paths.clear();

@@ -24,8 +24,17 @@ Status get_call_status(const std::function<void()>& call) {
   }
 }
 
+/// States the component of a directory.
+Request make_game_request(Request request) {
+  if (std::filesystem::is_directory(request.source_path)) {
+    request.product = "starfall";
+    request.component = "game";
+  }
+  return request;
+}
+
 Status get_publish_status(const Publisher& publisher, const Request& request) {
-  return get_call_status([&] { publisher.publish_version(request); });
+  return get_call_status([&] { publisher.publish_version(make_game_request(request)); });
 }
 
 std::string make_hexadecimal_text(size_t min_size_bytes) {
@@ -102,8 +111,9 @@ class PublishLibraryTest : public testing::Test {
     EXPECT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_OK);
     const std::array<const char*, 2> base_names{request.base_names.empty() ? nullptr
                                                                            : request.base_names[0].c_str()};
-    const rankcast_publish_request c_request{sizeof c_request, request.source_path.c_str(),
-                                             request.name.c_str(), base_names.data()};
+    const Request stated = make_game_request(request);
+    const rankcast_publish_request c_request{.struct_size = sizeof c_request, .source_path = request.source_path.c_str(),
+       .name = request.name.c_str(), .base_names = base_names.data(), .product = stated.product.c_str(), .component = stated.component.c_str()};
     const rankcast_status status = rankcast_publish_version(c_publisher, &c_request, nullptr);
     rankcast_destroy_publisher(c_publisher);
     return static_cast<Status>(status);
@@ -146,7 +156,7 @@ TEST_F(PublishLibraryTest, ClientInspectsEachKindOfVersionAndFetchesFilesToMemor
     EXPECT_EQ(info.sha256, format_hex(compute_sha256(as_byte_span(expected))));
     EXPECT_FALSE(info.is_directory);
   }
-  publisher.publish_version({write_version("one"), "/game/1", {}, true});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1", {}, true}));
   EXPECT_FALSE(run_fetch("/game/1", client::Mode::kInspect).info.value().size_bytes);
   EXPECT_EQ(run_fetch("/game/1", client::Mode::kMemory).status, Status::kUntrusted);
   publisher.release_name("/game/1");
@@ -156,8 +166,8 @@ TEST_F(PublishLibraryTest, ClientInspectsEachKindOfVersionAndFetchesFilesToMemor
 }
 
 TEST_F(PublishLibraryTest, DiscardRemovesAPreloadAndKeepsTheInstalledVersion) {
-  publisher.publish_version({write_version("one"), "/game/1"});
-  publisher.publish_version({write_version("two"), "/game/2"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
+  publisher.publish_version(make_game_request({write_version("two"), "/game/2"}));
   ASSERT_EQ(fetch_version("/game/1"), "one");
   client::Fetch({.name = "/game/2",
                  .output_path = directory / "output",
@@ -176,7 +186,7 @@ TEST_F(PublishLibraryTest, DiscardRemovesAPreloadAndKeepsTheInstalledVersion) {
 }
 
 TEST_F(PublishLibraryTest, CApiCommitReportsTheFileThatItDisplaces) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   std::ignore = write_file("output/version", "the user's");
   EXPECT_EQ(fetch_version("/game/1", client::Mode::kStage), "the user's");
   ASSERT_EQ(rankcast_commit_output((directory / "output").c_str()), RANKCAST_OK);
@@ -186,9 +196,9 @@ TEST_F(PublishLibraryTest, CApiCommitReportsTheFileThatItDisplaces) {
 }
 
 TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
-  EXPECT_EQ(publisher.publish_version({write_version("one"), "/game/1"}).size_bytes, 100'003);
+  EXPECT_EQ(publisher.publish_version(make_game_request({write_version("one"), "/game/1"})).size_bytes, 100'003);
   const uint64_t first_version = publisher.set_channel("/game/stable", "/game/1");
-  EXPECT_GT(publisher.publish_version({write_version("two"), "/game/2", {"/game/stable"}, true}).update_bytes,
+  EXPECT_GT(publisher.publish_version(make_game_request({write_version("two"), "/game/2", {"/game/stable"}, true})).update_bytes,
             0);
   publisher.release_name("/game/2", std::chrono::system_clock::now() + 24h);
   EXPECT_EQ(fetch_version("/game/2"), "exit 5");
@@ -202,10 +212,10 @@ TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
 }
 
 TEST_F(PublishLibraryTest, ListsAnEmbargoAndSwitchesTheChannelAtItsRelease) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   EXPECT_EQ(publisher.set_channel_at_release("/game/stable", "/game/1"), 1);
   const Publication publication =
-      publisher.publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+      publisher.publish_version(make_game_request({write_version("two"), "/game/2", {"/game/1"}, true}));
   const auto release_time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + 24h;
   publisher.release_name("/game/2", release_time);
   EXPECT_THAT(publisher.list_embargoed_builds(),
@@ -250,7 +260,7 @@ TEST_F(PublishLibraryTest, ProgressCallbackCancelsACall) {
 }
 
 TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   publisher.set_channel("/game/stable", "/game/1");
   const PublisherContext context = make_context();
   std::vector<Manifest> contents = list_manifests(context, "/game/1");
@@ -266,7 +276,7 @@ TEST_F(PublishLibraryTest, UnpublishOfABaseRemovesTheAliasesOfAKilledPublish) {
 }
 
 TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   const std::filesystem::path source_path = write_version("two");
   for (const Request& request : {Request{source_path / "version", "/new"}, Request{source_path, "/new"},
                                  Request{source_path, "/new", {"/game/1"}}}) {
@@ -287,7 +297,7 @@ TEST_F(PublishLibraryTest, CancellationInAnyPhaseBeforeTheVotePublishesNothing) 
 TEST_F(PublishLibraryTest, CancellationWhileTheAliasesArePublishedRemovesThem) {
   const std::filesystem::path source_path =
       write_file("build/data", make_hexadecimal_text(2'000'000)).parent_path();
-  publisher.publish_version({source_path, "/game/1"});
+  publisher.publish_version(make_game_request({source_path, "/game/1"}));
   // The publish of an alias waits about 1 s for this origin, after the others have committed it.
   const UdpSocket silent_socket =
       UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
@@ -340,7 +350,7 @@ TEST_F(PublishLibraryTest, CancellationStopsThePacker) {
 TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuringItsUpload) {
   for (const std::string phase : {"uploading", "waiting for a majority of the origins"}) {
     SCOPED_TRACE(phase);
-    publisher.publish_version({write_version("one " + phase), "/game/1"});
+    publisher.publish_version(make_game_request({write_version("one " + phase), "/game/1"}));
     bool is_base_published = true;
     options.on_progress = [&](const Progress& progress) {
       if (is_base_published && progress.phase == phase &&
@@ -350,7 +360,7 @@ TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuri
       }
       return true;
     };
-    Publisher(options).publish_version({write_version("two " + phase), "/game/2", {"/game/1"}});
+    Publisher(options).publish_version(make_game_request({write_version("two " + phase), "/game/2", {"/game/1"}}));
     EXPECT_FALSE(is_base_published);
     EXPECT_THAT(list_names("/game/1"), testing::IsEmpty());
     publisher.unpublish_name("/game/2");
@@ -372,8 +382,8 @@ TEST_F(PublishLibraryTest, PublishFailsIfABaseWhoseDataItDoesNotReuseIsUnpublish
 
 TEST_F(PublishLibraryTest, UnrelatedUnpublishKeepsTheAliasesOfARunningPublish) {
   const std::string text = make_hexadecimal_text(2'000'000);
-  publisher.publish_version({write_file("one/data", text).parent_path(), "/game/1"});
-  publisher.publish_version({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}});
+  publisher.publish_version(make_game_request({write_file("one/data", text).parent_path(), "/game/1"}));
+  publisher.publish_version(make_game_request({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}}));
   publisher.publish_version({write_file("notes", "text"), "/other"});
   publisher.unpublish_name("/game/1");
   std::vector<Manifest> contents = list_manifests(make_context(), "/game/2");
@@ -396,21 +406,21 @@ TEST_F(PublishLibraryTest, RepeatedPublishKeepsTheContentAndTheDeltasOfAVersion)
             Status::kMismatch);
   EXPECT_EQ(get_publish_status(publisher, {first_path, "/file/2"}), Status::kMismatch);
 
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   const std::filesystem::path source_path = write_version("two");
-  publisher.publish_version({source_path, "/game/2", {}, true});
-  publisher.publish_version({source_path, "/game/2", {"/game/1"}, true});
+  publisher.publish_version(make_game_request({source_path, "/game/2", {}, true}));
+  publisher.publish_version(make_game_request({source_path, "/game/2", {"/game/1"}, true}));
   EXPECT_THAT(list_names("/game/1"), testing::SizeIs(2));
-  publisher.publish_version({source_path, "/game/2", {}, true});
+  publisher.publish_version(make_game_request({source_path, "/game/2", {}, true}));
   publisher.unpublish_name("/game/2");
   EXPECT_THAT(list_names("/game"), testing::ElementsAre("/game/1"));
 }
 
 TEST_F(PublishLibraryTest, RepeatedPublishWithoutABaseKeepsTheBasesThatWereAddedLater) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   const std::filesystem::path source_path = write_version("two");
   for (const auto& bases : std::vector<std::vector<std::string>>{{}, {"/game/1"}, {}})
-    publisher.publish_version({source_path, "/game/2", bases});
+    publisher.publish_version(make_game_request({source_path, "/game/2", bases}));
   const VersionGraph graph(list_manifests(make_context(), "/"));
   EXPECT_TRUE(graph.has_public_successor(list_manifests(make_context(), "/game/1").at(0)));
   EXPECT_FALSE(graph.has_public_successor(list_manifests(make_context(), "/game/2").at(0)));
@@ -441,10 +451,10 @@ TEST(VersionGraphTest, FirstVersionWithARenewedTimestampPrecedesASuccessorWithDe
 TEST_F(PublishLibraryTest, RepeatedPublishKeepsTheTimestampOfAFirstVersionWithDeltas) {
   const auto publish_twice = [&](const std::string& product, const std::filesystem::path& first_path,
                                  const std::filesystem::path& second_path) {
-    publisher.publish_version({first_path, product + "/1"});
+    publisher.publish_version(make_game_request({first_path, product + "/1"}));
     const uint64_t timestamp = list_manifests(make_context(), product + "/1").at(0).timestamp;
-    publisher.publish_version({second_path, product + "/2", {product + "/1"}});
-    publisher.publish_version({first_path, product + "/1"});
+    publisher.publish_version(make_game_request({second_path, product + "/2", {product + "/1"}}));
+    publisher.publish_version(make_game_request({first_path, product + "/1"}));
     EXPECT_EQ(list_manifests(make_context(), product + "/1").at(0).timestamp, timestamp) << product;
   };
   publish_twice("/game", write_version("one"), write_version("two"));
@@ -531,19 +541,19 @@ TEST_F(PublishLibraryTest, CancelledNameKeepsTheRollbackDeltaOfANameThatWasRelea
 }
 
 TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveAVersionThatIsCancelledDuringItsUpload) {
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   options.on_progress = [&](const Progress& progress) {
     if (progress.phase == "uploading" && std::ranges::count(list_names("/game/2"), "/game/2") > 0)
       publisher.unpublish_name("/game/2");
     return true;
   };
-  Publisher(options).publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+  Publisher(options).publish_version(make_game_request({write_version("two"), "/game/2", {"/game/1"}, true}));
   EXPECT_THAT(list_names("/"), testing::ElementsAre("/game/1"));
 }
 
 TEST_F(PublishLibraryTest, DeltasOfAVersionWithARenewedTimestampAreFoundThroughItsBasesRecord) {
-  publisher.publish_version({write_version("one"), "/game/1"});
-  publisher.publish_version({write_version("two"), "/game/2", {"/game/1"}, true});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
+  publisher.publish_version(make_game_request({write_version("two"), "/game/2", {"/game/1"}, true}));
   const Manifest version = list_manifests(make_context(), "/game/2").at(0);
   ASSERT_EQ(version.name, "/game/2");
   run_name_change(make_context(), make_signing_request(version, version.timestamp + 1000, kPrivateKey));
@@ -592,11 +602,10 @@ TEST_F(PublishLibraryTest, CApiRunsEveryOperation) {
   c_options.user_data = &warnings;
   ASSERT_EQ(rankcast_create_publisher(&c_options, &c_publisher), RANKCAST_OK);
 
-  publisher.publish_version({write_version("one"), "/game/1"});
+  publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   const std::filesystem::path source_path = write_version("two");
   const std::array<const char*, 2> base_names{"/game/1"};
-  const rankcast_publish_request request{sizeof request, source_path.c_str(), "/game/2", base_names.data(),
-                                         true};
+  const rankcast_publish_request request{.struct_size = sizeof request, .source_path = source_path.c_str(), .name = "/game/2", .base_names = base_names.data(), .is_embargoed = true, .product = "starfall", .component = "game"};
   rankcast_publication publication{};
   EXPECT_EQ(rankcast_publish_version(c_publisher, &request, &publication), RANKCAST_OK);
   EXPECT_GT(publication.update_bytes, 0);

@@ -63,7 +63,8 @@ class Studio:
         write_version(path, name, self.sources[base_name] if base_name else None, self._random)
         self.sources[name] = path
         base_options = [f"--base={base_name}"] if base_name else []
-        self._run_change("publish", name, [str(path), name, *base_options, *options])
+        statement_options = ["--product=starfall", "--component=game"] if path.is_dir() else []
+        self._run_change("publish", name, [str(path), name, *base_options, *statement_options, *options])
         return name
 
     def _set_live_channel(self, name: str) -> None:

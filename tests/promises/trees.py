@@ -27,7 +27,8 @@ def list_entries(root: Path) -> list[Path]:
 
 
 def describe_tree(root: Path) -> TreeState:
-    return {str(path.relative_to(root)): describe_entry(path) for path in list_entries(root)}
+    return {str(path.relative_to(root)): describe_entry(path) for path in list_entries(root)
+            if path.name != ".rankcast-components"}
 
 
 def get_secret(name: str) -> str:

@@ -30,10 +30,14 @@ class TreeCrashTest : public TreeFixture, public testing::WithParamInterface<Int
 
   /// After each interruption of the update from `initial` to `target`, a fetch of `final` must complete.
   void check_interruptions(const Snapshot& initial, const Snapshot& target, const Snapshot& final) {
+    // The initial tree has no record, so the update adopts it first.
+    const auto publish_game = [this](const Snapshot& tree, const std::vector<Version>& bases = {}) {
+      return publish_tree(tree, bases, {}, tree.size() > 1 ? ComponentArguments{"starfall", "game"} : ComponentArguments());
+    };
     std::vector<Version> bases;
-    if (!initial.empty()) bases.push_back(publish_tree(initial));
-    const Version version = publish_tree(target, bases);
-    const Version final_version = final == target ? version : publish_tree(final);
+    if (!initial.empty()) bases.push_back(publish_game(initial));
+    const Version version = publish_game(target, bases);
+    const Version final_version = final == target ? version : publish_game(final);
     size_t operation_index = 0;
     for (bool is_interrupted = true; is_interrupted && !HasFailure(); ++operation_index) {
       SCOPED_TRACE(operation_index);

@@ -58,9 +58,13 @@ TEST_F(PartialDownloadsTest, OwnProductErasesItsAbandonedDownload) {
   expect_no_staged_data();
 }
 
-TEST_F(PartialDownloadsTest, OtherNameWithTheSamePathErasesAnAbandonedDownload) {
-  interrupt_download("", expansion);
-  install_product("", publish_file("moon.pak", "small"));
+TEST_F(PartialDownloadsTest, OtherVersionOfTheComponentErasesAnAbandonedDownload) {
+  const auto publish_moon = [this](const std::string& bytes) {
+    return publish_tree(make_directory_snapshot({{"moon.pak", {EntryType::kFile, bytes}}}), {}, {},
+                        {"starfall", "moon"});
+  };
+  interrupt_download("", publish_moon(archive));
+  install_product("", publish_moon("small"));
   expect_no_staged_data();
 }
 

@@ -84,20 +84,6 @@ void change_random_entry(Snapshot& tree, Random& random, bool allows_unportable_
   tree = std::move(renamed);
 }
 
-/// Returns whether `other_tree` has a file or link at most paths of `tree`, and at those of half of its
-/// bytes.
-bool has_most_entries(const Snapshot& tree, const Snapshot& other_tree) {
-  int64_t path_balance = 0;
-  int64_t byte_balance = 0;
-  for (const auto& [path, entry] : tree) {
-    if (entry.type == EntryType::kDirectory) continue;
-    const int sign = other_tree.contains(path) && other_tree.at(path).type != EntryType::kDirectory ? 1 : -1;
-    path_balance += sign;
-    byte_balance += is_file_type(entry.type) ? sign * std::ssize(entry.bytes) : 0;
-  }
-  return path_balance > 0 && byte_balance >= 0;
-}
-
 class RandomUpdateTest : public TreeFixture {
  protected:
   /// Publishes two versions. The same seed gives the same restrictions and initial state.
@@ -113,19 +99,18 @@ class RandomUpdateTest : public TreeFixture {
     const bool allows_unportable_entries = random.sample_below(3) == 0;
     for (int count = 0; count < 6; ++count) change_random_entry(new_tree_, random, allows_unportable_entries);
     put_entry(new_tree_, "game", EntryData{EntryType::kExecutable, make_random_text(32, 2)});
-    old_version_ = publish_tree(old_tree_);
+    // Without a statement, only a channel shows that the two are versions of one component.
+    const bool has_statement = seed % 3 != 0;
+    const auto component = has_statement ? ComponentArguments{"starfall", "game"} : ComponentArguments();
+    old_version_ = publish_tree(old_tree_, {}, {}, component);
     const bool has_base = random.sample_below(2) == 0;
-    new_version_ = publish_tree(new_tree_, has_base ? std::vector{old_version_} : std::vector<Version>());
+    new_version_ =
+        publish_tree(new_tree_, has_base ? std::vector{old_version_} : std::vector<Version>(), {}, component);
     const auto expansion = std::make_shared<Manifest>(*publish_tree(make_directory_snapshot(
         {{"expansion", {EntryType::kFile, fmt::format("{}product", kForeignPrefix)}}})));
     expansion->name = "/expansion";
 
-    // Without a common program, only a channel shows that the two are one product.
-    const bool has_program = old_tree_.contains("game") &&
-                             old_tree_.at("game").type == EntryType::kExecutable &&
-                             !old_tree_.at("game").bytes.empty();
-    channel_name = game_channel_name_ =
-        has_program && (has_base || is_replaced_by_name(seed)) ? "" : "/game/stable";
+    channel_name = game_channel_name_ = has_statement ? "" : "/game/stable";
     disk = {};
     write_snapshot(disk, {});
     has_expansion_ = false;
@@ -207,26 +192,6 @@ class RandomUpdateTest : public TreeFixture {
     Result<> result = fetch.run_fetch();
     (*output)->remove_unused_staging();
     return result;
-  }
-
-  /// For versions without a base, which can look like two expansions. The new one must replace the old one if
-  /// they have most entries in common, and otherwise either replace it or keep all its other paths.
-  bool is_replaced_by_name(uint64_t seed) {
-    channel_name.clear();
-    disk = {};
-    write_snapshot(disk, {});
-    expect_installation(old_version_, old_tree_);
-    const bool is_installed = install_version(new_version_).has_value();
-    const Snapshot output = read_snapshot(disk);
-    if (output == new_tree_) return true;
-    EXPECT_FALSE(has_most_entries(old_tree_, new_tree_) && has_most_entries(new_tree_, old_tree_));
-    // Of the default seeds, only these have such a pair.
-    EXPECT_TRUE(seed >= kDefaultSeedCount || std::set<uint64_t>({9, 17, 22}).contains(seed));
-    Snapshot both_trees = is_installed ? new_tree_ : Snapshot();
-    both_trees.insert(old_tree_.begin(), old_tree_.end());
-    EXPECT_EQ(output, both_trees);
-    ++outcome_counts["not replaced by name"];
-    return false;
   }
 
   Result<> commit_staged_version() {

@@ -145,7 +145,7 @@ TEST_F(RecoveryTest, FileAtAStagedPathDoesNotReplaceTheInstalledOne) {
   interrupt_each_commit_call([&] {
     if (read_snapshot(disk)["game"] != new_tree.at("game")) return;
     const std::string staged_name =
-        get_staged_name({.name = "game", .range = {0, new_tree.at("game").bytes.size()}});
+        get_staged_name({}, {.name = "game", .range = {0, new_tree.at("game").bytes.size()}});
     ASSERT_TRUE(disk.write_file("/games/output.rankcast/staging/" + staged_name, as_byte_span("damaged!")));
     // A failed lookup must not count as other content.
     file_system.hook = [&, has_failed = false](const Path& source, const Path& /*destination*/) mutable {

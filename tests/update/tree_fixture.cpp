@@ -3,8 +3,10 @@
 #include "coding/generation.hpp"
 #include "packer/rollback_packer.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
+#include "tree/waypoint.hpp"
 #include "update/output.hpp"
 #include "update/preload_output.hpp"
+#include "update/version_records.hpp"
 
 namespace rankcast {
 namespace {
@@ -43,6 +45,7 @@ Snapshot read_snapshot(testbed::SimulatedFileSystem& disk, const std::filesystem
   if (status->is_regular_file) snapshot[""].bytes = as_string_view(disk.read_file(root).value());
   if (status->is_symbolic_link) snapshot[""].bytes = disk.read_link(root).value();
   for (const std::string& name : disk.list_directory(root).value_or(std::vector<std::string>())) {
+    if (name == kPortableRecordsName) continue;
     for (auto& [path, entry] : read_snapshot(disk, root / name))
       snapshot[join_path(name, path)] = std::move(entry);
   }
@@ -141,7 +144,8 @@ BaseVersion TreeFixture::fetch_base(const Version& version) {
 }
 
 TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases,
-                                               std::optional<ReleaseKey> key) {
+                                               std::optional<ReleaseKey> key,
+                                               const ComponentArguments& component) {
   testbed::SimulatedFileSystem publisher_disk;
   write_snapshot(publisher_disk, snapshot);
   PackProgress progress;
@@ -150,8 +154,16 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
                          std::bind_front(&TreeFixture::fetch_base, this));
   const SourceTree source = read_source_tree(publisher_disk, kOutputPath, 1, progress).value();
   const auto file = publisher_disk.open_file("/content", OpenMode::kReadWriteOrCreate).value();
-  const PackedTree tree =
-      pack_tree(source, base_versions, {.compression_level = 1, .key = key}, *file, progress).value();
+  PackOptions options{.compression_level = 1, .key = key};
+  if (component.is_stated()) {
+    std::vector<VersionDescription> descriptions;
+    std::ranges::transform(base_versions, std::back_inserter(descriptions), &BaseVersion::describe_version);
+    std::vector<VersionDescription> adopted_versions;
+    for (const std::string& name : component.adopted_names)
+      adopted_versions.push_back(fetch_base(share_manifest(contents.records.at(name))).describe_version());
+    options.statement = make_component_statement(component, descriptions, adopted_versions).value();
+  }
+  const PackedTree tree = pack_tree(source, base_versions, options, *file, progress).value();
   for (const BaseVersion& base : base_versions) {
     if (!needs_rollback(tree.index, base)) continue;
     const std::string path = "/rollback-" + to_string(base.get_manifest().content_id);
@@ -161,7 +173,14 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
     const Version rollback = publish_content(publisher_disk.read_file(path).value(), ContentFormat::kFile);
     contents.records[name] = contents.records.at(rollback->name);
   }
-  return publish_content(publisher_disk.read_file("/content").value(), ContentFormat::kTree, key);
+  Version version = publish_content(publisher_disk.read_file("/content").value(), ContentFormat::kTree, key);
+  if (!component.is_stated() || bases.empty()) return version;
+  std::vector<Waypoint> waypoints;
+  for (const BaseVersion& base : base_versions)
+    waypoints.push_back({base.get_pack(), base.footer.index_frame, identify_version(base.index)});
+  const Version record = publish_content(encode_frame(encode_waypoints(waypoints), 1, {}), ContentFormat::kFile);
+  contents.records[locate_bases_record({version}).name] = contents.records.at(record->name);
+  return version;
 }
 
 void TreeFixture::unpublish_version(const Version& version) {

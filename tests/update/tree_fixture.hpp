@@ -7,6 +7,7 @@
 #include <map>
 
 #include "content/name_record.hpp"
+#include "packer/component_arguments.hpp"
 #include "packer/tree_packer.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 
@@ -29,6 +30,8 @@ std::string make_random_text(size_t size_bytes, uint64_t seed);
 
 /// Adds the root and the parent directories.
 Snapshot make_directory_snapshot(Snapshot entries);
+
+/// Omits the copy of the records.
 Snapshot read_snapshot(testbed::SimulatedFileSystem& disk, const std::filesystem::path& root = kOutputPath);
 void write_snapshot(testbed::SimulatedFileSystem& disk, const Snapshot& snapshot);
 
@@ -105,7 +108,8 @@ class TreeFixture : public testing::Test {
   /// `version` may be under embargo.
   BaseVersion fetch_base(const Version& version);
   Version publish_tree(const Snapshot& snapshot, const std::vector<Version>& bases = {},
-                       std::optional<ReleaseKey> key = std::nullopt);
+                       std::optional<ReleaseKey> key = std::nullopt,
+                       const ComponentArguments& component = {});
   Version publish_content(const Bytes& content, ContentFormat format,
                           std::optional<ReleaseKey> key = std::nullopt);
 
@@ -122,7 +126,7 @@ class TreeFixture : public testing::Test {
   uint64_t expect_installation(const Version& version, const Snapshot& expected);
 
   ContentStore contents;
-  std::string channel_name;  ///< By which install_version() fetches, unless it is empty.
+  std::string channel_name = "/game/stable";  ///< By which install_version() fetches, unless it is empty.
   testbed::SimulatedFileSystem disk;
 
  private:

@@ -11,6 +11,8 @@ void add_commands(CLI::App& app) {
   add_commit_command(app);
   add_discard_command(app);
   add_recover_command(app);
+  add_installed_command(app);
+  add_uninstall_command(app);
 }
 
 }  // namespace

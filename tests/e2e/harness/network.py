@@ -135,9 +135,12 @@ class Network(contextlib.ExitStack):
         path.write_bytes(os.urandom(size_bytes))
         return Content(name or f"/test/{path.name}", path)
 
-    def start_publish(self, content, *arguments, origins=None, keys=None, namespace=None):
+    def start_publish(self, content, *arguments, origins=None, keys=None, namespace=None, component="game"):
+        """A directory gets the statement of `component`, unless that is None or the program is an earlier one."""
         keys = keys or self.keys
         origin_arguments = repeat_option("--origin", origins or self.origins)
+        if component and os.path.isdir(content.path) and self.programs["publisher"] == RANKCAST:
+            arguments += ("--product", "starfall", "--component", component)
         return self.start_process(
             self.programs["publisher"], "publish", content.path, content.name, *origin_arguments, "--key",
             keys.private_key, "--network-key", keys.network_key, "--json", *arguments, namespace=namespace)

@@ -13,6 +13,9 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
 BUILD_DIRECTORY = Path(os.environ.get("RANKCAST_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
 RANKCAST = BUILD_DIRECTORY / "bin" / "rankcast"
 
+PORTABLE_RECORDS_NAME = ".rankcast-components"
+DIFF_COMMAND = ("diff", "-r", "-x", PORTABLE_RECORDS_NAME)
+
 # Detects hangs. It is not a speed requirement.
 TIMEOUT_S = 120
 

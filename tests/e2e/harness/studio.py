@@ -4,7 +4,7 @@ import os
 import shutil
 
 from .network import Content
-from .processes import run_command, run_rankcast
+from .processes import DIFF_COMMAND, run_command, run_rankcast
 
 
 class Studio:
@@ -41,7 +41,7 @@ class Studio:
         return first, second
 
     def assert_installed(self, content):
-        run_command("diff", "-r", content.path, self.output_path)
+        run_command(*DIFF_COMMAND, content.path, self.output_path)
 
     def publish_edited_versions(self, count, *successor_arguments):
         """Each version changes every 20,000th byte of 6 MB, so only a delta is small."""

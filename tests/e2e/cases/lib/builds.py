@@ -7,6 +7,7 @@ import urllib.request
 from pathlib import Path
 
 from harness import PUBLISHER_ARGUMENTS, TRUST_ARGUMENTS, Command, require_success
+from statements import list_statement_arguments
 
 
 def create_build(network, directory, file_count, file_size_bytes, base=None, changed_file_count=0):
@@ -35,7 +36,7 @@ def fetch_build(network, name, router, output, arguments=()):
 
 def run_rankcast(network, *arguments):
     process = subprocess.Popen(
-        [network.binary, *map(str, arguments), "--json"],
+        [network.binary, *map(str, arguments), *list_statement_arguments(network.binary, arguments), "--json"],
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
         text=True,

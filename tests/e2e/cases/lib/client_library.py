@@ -349,6 +349,11 @@ class PublishRequest(Structure):
         ("is_embargoed", c_bool),
         ("compression_level", c_int),
         ("trusted_key_files", StringList),
+        ("product", c_char_p),
+        ("component", c_char_p),
+        ("adopted_names", StringList),
+        ("priority", POINTER(c_int)),
+        ("excluded_patterns", StringList),
     ]
 
 
@@ -394,6 +399,8 @@ class Publisher:
         return " ".join(self.library.rankcast_get_publisher_error_message().decode().split())
 
     def publish_version(self, source, name, base_names=(), publication=None, **fields):
+        if Path(source or "missing").is_dir():
+            fields = {"product": b"starfall", "component": b"game", **fields}
         request = PublishRequest(
             struct_size=ctypes.sizeof(PublishRequest),
             source_path=str(source).encode(),

@@ -7,9 +7,11 @@ script reads the earlier program's path from RANKCAST_968C958.
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, get_release_binary, read_tree, run_fetch
+from statements import set_components
 from tree_network import NAME_PREFIX, Executable, TreeNetwork, generate_bytes
 
 trees = TreeNetwork()
+set_components({"1.0": "game", "1.1": "game", "2.0": "game"})
 installer = trees.network.binary if IS_CONTROL else get_release_binary("RANKCAST_968C958")
 steps = (("stable", "release/1.0", 0), ("testing", "beta/1.1", 0), ("stable", "release/2.0", 5))
 for step_index, (channel, label, first_index) in enumerate(steps):

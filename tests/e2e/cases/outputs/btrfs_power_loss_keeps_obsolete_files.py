@@ -14,7 +14,9 @@ from tree_network import Executable, TreeNetwork, generate_bytes, list_wrong_fil
 
 
 def list_files(directory):
-    return {str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file()}
+    return {str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file()} - {
+        ".rankcast-components"
+    }
 
 
 trees = TreeNetwork()

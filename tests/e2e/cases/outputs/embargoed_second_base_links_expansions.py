@@ -9,6 +9,7 @@ Expected: dlc/1 keeps its archives. With CONTROL=1, the game update has one base
 
 from harness import report_result, require_success
 from operations import IS_CONTROL
+from statements import set_components
 from tree_network import NAME_PREFIX, Executable, TreeNetwork, generate_bytes, list_wrong_files
 
 
@@ -21,6 +22,7 @@ def make_game(seed):
 
 
 trees = TreeNetwork()
+set_components({"dlc/1": "moon", "dlc/2": "mars"})
 lost_counts = {}
 for variant, archive_count, reused_count in (("embargo", 5, 1), ("large", 20, 7)):
     expected_files = make_archives("moon", archive_count)

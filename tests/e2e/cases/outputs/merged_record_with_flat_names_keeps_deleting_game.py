@@ -7,9 +7,11 @@ fetches. The script reads the earlier program's path from RANKCAST_968C958.
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, get_release_binary
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes, list_wrong_files
 
 trees = TreeNetwork()
+set_components({"moon-3": "moon"})
 current_binary = trees.network.binary
 common_files = {"crash-reporter": Executable(generate_bytes("tool"))}
 game = {**common_files, **{f"data/{index}.pak": generate_bytes(index) for index in range(8)}}

@@ -7,10 +7,12 @@ import os
 from pathlib import Path
 
 from harness import report_result, require_success
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 is_control = bool(os.environ.get("CONTROL"))
 trees = TreeNetwork()
+set_components({"dlc/1001": "moon", "dlc/1002": "mars", "dlc-1001": "moon", "dlc-1002": "mars"})
 faults = []
 
 labels = ("dlc-1001", "dlc-1002") if is_control else ("dlc/1001", "dlc/1002")

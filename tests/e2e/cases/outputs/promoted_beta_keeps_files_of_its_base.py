@@ -6,6 +6,7 @@ Expected: the output has only the files of the last version. CONTROL=1 names it 
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, read_tree
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 
@@ -19,6 +20,7 @@ def make_game(seed, directory, count=5):
 
 
 trees = TreeNetwork()
+set_components({"1.0": "game", "1.1": "game"})
 label = "stable/1.1" if IS_CONTROL else "beta/1.1"
 expected_files = {**make_game(2, "new", 2), **make_archives("data", 4)}
 trees.publish_tree("stable/1.0", {**make_game(1, "old", 2), **make_archives("data", 4)})

@@ -9,6 +9,7 @@ Expected: the output has only the files of the last version. With CONTROL=1, the
 
 from harness import report_result, require_condition, require_success
 from operations import IS_CONTROL, read_tree
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 
@@ -33,6 +34,7 @@ HISTORIES = {
 }
 
 trees = TreeNetwork()
+set_components({label: "game" for history in HISTORIES.values() for _, label, _ in history})
 stale_paths = {}
 for output, history in HISTORIES.items():
     published_labels = [None]

@@ -6,6 +6,7 @@ Expected: dlc/1 keeps its archives. With CONTROL=1, the game update has one base
 
 from harness import report_result, require_success
 from operations import IS_CONTROL
+from statements import set_components
 from tree_network import NAME_PREFIX, Executable, TreeNetwork, generate_bytes, list_wrong_files
 
 
@@ -18,6 +19,7 @@ def make_program(seed):
 
 
 trees = TreeNetwork()
+set_components({"dlc/1": "moon", "dlc/2": "mars"})
 expected_files = make_archives("moon")
 base_arguments = [] if IS_CONTROL else ["--base", f"{NAME_PREFIX}/dlc/1"]
 trees.publish_tree("game/1", {**make_program(1), **make_archives("data")})

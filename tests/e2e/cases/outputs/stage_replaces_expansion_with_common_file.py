@@ -8,9 +8,11 @@ import os
 
 from harness import report_result, require_success
 from outputs import run_output_command
+from statements import set_components
 from tree_network import TreeNetwork, generate_bytes, list_wrong_files
 
 trees = TreeNetwork()
+set_components({"dlc/1001": "moon", "dlc/1002": "mars"})
 common_files = {} if os.environ.get("CONTROL") else {"license.txt": b"Starfall license\n"}
 expansions = {
     number: {f"dlc/{number}.pak": generate_bytes(number), **common_files} for number in (1001, 1002)

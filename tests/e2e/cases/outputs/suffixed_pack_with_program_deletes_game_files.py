@@ -6,6 +6,7 @@ Expected: the game keeps its audio files. With CONTROL=1, the pack has no progra
 
 from harness import report_result, require_success
 from operations import IS_CONTROL
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes, list_wrong_files
 
 
@@ -18,6 +19,7 @@ def make_program(seed):
 
 
 trees = TreeNetwork()
+set_components({"1.0-hd": "hd"})
 expected_files = make_archives("audio", "audio")
 trees.publish_tree("1.0", {**make_program(1), **make_archives("textures", "standard"), **expected_files})
 pack_program = {} if IS_CONTROL else make_program(2)

@@ -1,6 +1,7 @@
 """Detects this fault: a version without --base and with few common paths leaves a file of its predecessor.
 
-Expected: the version removes that file. CONTROL=1 fetches both versions by a channel.
+Expected: the version removes that file, because both state their component.
+CONTROL=1 fetches both versions by a channel.
 """
 
 import os

@@ -1,0 +1,74 @@
+# Signed component statements
+
+This replaces the rules of [product-identity.md](product-identity.md).
+
+## Problem
+
+An update must know which installed files it replaces. Release 0.4.0 inferred that from names, `--base` and file overlap: 57 predicates, 1,800 lines and 1,200 words of
+manual. Nine expected failures remained, and four of them deleted another product's files. Some inputs are undecidable: `1.0-hd` and `1.0-hotfix` can have the same base,
+names of the same shape and the same overlap. Deletions also depended on the network, because the fetch looked up guessed names.
+
+## Where the statement is
+
+| Option | Result |
+|---|---|
+| A field of the manifest | Released consoles refuse the manifest |
+| A separate record beside the version | Needs a lookup, so the deletions depend on its availability again |
+| A field of the index | Released parsers demand the end of the index |
+| **A block before the footer's extension** | The content hash covers it, every fetch has that generation anyway, and 0.2.0 to 0.4.0 do not look there |
+
+The block is not encrypted. A preload under embargo needs the component to select its store, and the labels reveal no more than the name does. An adopted version's
+table hash lets somebody confirm a guess of all its files.
+
+## The rule
+
+`replaces_version()` has 10 lines. Three choices were open.
+
+- **A channel counts if either version lacks a statement**, not only if both do. Otherwise a studio that forgets `--adopt` at its first statement leaves every player with
+  stale and displaced files. The risk is the same as between two versions without statements: a channel that is moved to another product.
+- **A record of an earlier release counts only with proof.** Its names can be inherited guesses, so trusting them would repeat a deletion once more. Ignoring them would break the
+  next update of every installed console. The record is therefore compared with the file table of the channel's saved earlier target. If that is unavailable, files stay.
+  The first draft forgot that those releases also install versions *with* a statement, and record none; the cases with earlier programs showed it. The cached index, or a recorded name, now proves the component.
+- **A record does not keep the component after a rollback to a version without a statement.** That would remove a few more stale files, but needed two more conditions.
+
+## Order of versions
+
+A channel of preloads must not undo a hotfix. The first design had a version number, the base's plus one. It fails in a common week: 2.1 is published under embargo on 2.0 and gets 2, and the hotfixes
+2.0.1 and 2.0.2 get 2 and 3, so 2.1 would be refused at its release. Timestamps fail in the same way. The statement lists its predecessors instead, which is a partial order of facts. It misses only
+a hotfix with neither `--base` nor `--adopt`.
+
+## Copies
+
+Without records, no rule can both delete a game's dropped file and keep the same file of an expansion. The retired paths of the index were such a guess. The records are now copied into the output.
+That file exists only once a statement is installed, so the output of an unchanged pipeline still equals its source.
+
+Adoption of another downloader's files runs after the scan, on its hashes, so it reads no file twice. The first draft kept the adopted record in memory. A killed update
+would then have left a mixed directory that matches no version, so it is written before the plan.
+
+## Overrides
+
+| Option | Result |
+|---|---|
+| Download the overridden file again at the uninstall | No uninstall offline, and none after the unpublish of the version |
+| Rename overridden entries inside the tree | Deltas address entries and pieces by their order |
+| A store by component and path | A staged update would change it before its commit |
+| **A store by content hash** | Writing to it is never wrong, so it needs no log. The commit only gets another list of entries |
+
+The cost is one copy of a file when it is first overridden or restored. The store is inside the output, so that copies have it.
+
+The overlay is computed at the commit, not with the plan, because other components can be committed in between. Staged names include the component, since an override often has the size of the original.
+
+A staged version can find one of its files in another component, which then drops it. The first fix kept such a file for the staged version; the model test found it stale, at seed 21, once
+that version was superseded. A staged version now copies those files.
+
+## Tests
+
+`component_model_test.cpp` runs 40 steps for each seed over five components, with numbered names, bases of other components and common programs. 400 seeds pass (simulated disks): 6,917 fetches, 2,189 killed
+fetches, 770 uninstalls, 1,108 copies and 764 commits of staged versions. It replaces 34 unit tests and 61 cases that each pinned one rule of the inference.
+
+## Open
+
+- A commit of several components is atomic for each, not for all.
+- Two commands cannot preload into one output at once, so only one can wait with `--preload --wait`.
+- Paths that differ only in case, and links, are displaced instead of overridden.
+- The space check omits the copies into and out of the store. Their failure precedes the commit, and leaves the output unchanged.
