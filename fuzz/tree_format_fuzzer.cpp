@@ -7,7 +7,7 @@
 #include "tree/preload_plan.hpp"
 #include "tree/tree_index.hpp"
 #include "tree/waypoint.hpp"
-#include "update/commit_plan.hpp"
+#include "update/plan/commit_plan.hpp"
 
 namespace rankcast {
 namespace {
@@ -31,7 +31,16 @@ void check_layout(ByteSpan bytes) {
   RANKCAST_ASSERT(!layout || layout->extents.back().range.get_end() == kStreamBytes);
 }
 
+void check_statement(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const TreeFooter footer{.statement = read_component_statement(reader)};
+  RANKCAST_ASSERT(!reader.is_valid() ||
+                  parse_tree_footer(encode_tree_footer(footer), kMaxContentBytes).value().statement ==
+                      footer.statement);
+}
+
 void check_footer(ByteSpan bytes) {
+  check_statement(bytes);
   if (const Result<Bytes> encoded = parse_tree_footer(bytes, kMaxContentBytes).map(encode_tree_footer)) {
     RANKCAST_ASSERT(parse_tree_footer(*encoded, kMaxContentBytes).has_value());
   }

@@ -122,7 +122,8 @@ void run_fetch(const FetchArguments& arguments) {
     print_json(report);
   } else if (!progress.later_version_name.empty()) {
     if (!arguments.is_quiet)
-      print_line(fmt::format("{} keeps {}, which is later than {}", options.output_path.string(), progress.later_version_name, release.name));
+      print_line(fmt::format("{} keeps {}, which is later than {}", options.output_path.string(),
+                             progress.later_version_name, release.name));
   } else if (arguments.is_estimate) {
     print_line(fmt::format("{} to {}: {} to download, {} of free disk space needed", release.name,
                            options.output_path.string(), format_size(progress.download_bytes.value_or(0)),

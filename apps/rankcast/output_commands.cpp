@@ -33,7 +33,8 @@ void run_recover(const OutputArguments& arguments) try {
   throw make_command_error(error.get_status(), error.what());
 }
 
-void report_change(const OutputArguments& arguments, const client::Outcome& outcome, const std::string& summary) {
+void report_change(const OutputArguments& arguments, const client::Outcome& outcome,
+                   const std::string& summary) {
   if (outcome.status != client::Status::kOk) throw make_command_error(outcome.status, outcome.message);
   warn_about_displaced_paths(outcome.displaced_paths);
   if (arguments.is_json) {
@@ -48,22 +49,33 @@ void run_commit(const OutputArguments& arguments) {
 }
 
 void run_uninstall(const OutputArguments& arguments) {
-  report_change(arguments, client::uninstall_component(arguments.output_path, arguments.component_name), arguments.component_name + " is uninstalled");
+  report_change(arguments, client::uninstall_component(arguments.output_path, arguments.component_name),
+                arguments.component_name + " is uninstalled");
 }
 
 std::string format_component(const client::InstalledComponent& component) {
   std::string text = component.name.empty() ? "(unnamed)" : component.name;
-  text += component.has_statement ? fmt::format(": {}, priority {}", component.version_name, component.priority) : ": no statement";
+  text += component.has_statement
+              ? fmt::format(": {}, priority {}", component.version_name, component.priority)
+              : ": no statement";
   text += ", " + format_size(component.size_bytes);
   if (!component.channel.empty()) text += ", from " + component.channel;
-  if (component.overridden_count > 0) text += fmt::format(", overridden files: {}", component.overridden_count);
+  if (component.overridden_count > 0)
+    text += fmt::format(", overridden files: {}", component.overridden_count);
   return text;
 }
 
 void run_installed(const OutputArguments& arguments) try {
   nlohmann::json rows = nlohmann::json::array();
-  for (const client::InstalledComponent& component : client::list_installed_components(arguments.output_path)) {
-    rows.push_back({{"name", component.name}, {"version", component.version_name}, {"channel", component.channel}, {"has_statement", component.has_statement}, {"priority", component.priority}, {"size_bytes", component.size_bytes}, {"overridden_count", component.overridden_count}});
+  for (const client::InstalledComponent& component :
+       client::list_installed_components(arguments.output_path)) {
+    rows.push_back({{"name", component.name},
+                    {"version", component.version_name},
+                    {"channel", component.channel},
+                    {"has_statement", component.has_statement},
+                    {"priority", component.priority},
+                    {"size_bytes", component.size_bytes},
+                    {"overridden_count", component.overridden_count}});
     if (!arguments.is_json) print_line(format_component(component));
   }
   if (arguments.is_json) {
@@ -92,7 +104,8 @@ void add_output_command(CLI::App& app, const char* name, const char* description
   CLI::App& command = *app.add_subcommand(name, description);
   command.add_option("OUTPUT", arguments->output_path, "The output of an earlier fetch")->required();
   if (run == run_uninstall)
-    command.add_option("COMPONENT", arguments->component_name, "As `rankcast installed` lists it")->required();
+    command.add_option("COMPONENT", arguments->component_name, "As `rankcast installed` lists it")
+        ->required();
   command.add_flag("--json", arguments->is_json, "Print the result as one JSON object");
   command.callback([arguments, run] { run(*arguments); });
 }
@@ -110,11 +123,13 @@ void add_discard_command(CLI::App& app) {
 }
 
 void add_installed_command(CLI::App& app) {
-  add_output_command(app, "installed", "List the components in a directory, without the network", run_installed);
+  add_output_command(app, "installed", "List the components in a directory, without the network",
+                     run_installed);
 }
 
 void add_uninstall_command(CLI::App& app) {
-  add_output_command(app, "uninstall", "Remove a component from a directory, without the network", run_uninstall);
+  add_output_command(app, "uninstall", "Remove a component from a directory, without the network",
+                     run_uninstall);
 }
 
 void add_recover_command(CLI::App& app) {

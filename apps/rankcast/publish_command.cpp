@@ -26,7 +26,8 @@ void add_tree_options(CLI::App& command, TreeArguments& arguments) {
   command.add_option("--compression-level", arguments.compression_level, "The zstd level; default 9")
       ->type_name("LEVEL")
       ->check(CLI::Range(1, kMaxCompressionLevel));
-  add_repeated_option(command, "--exclude", arguments.excluded_patterns, "PATTERN", "Omit the matching paths, such as '*.pdb' or tools/debug/");
+  add_repeated_option(command, "--exclude", arguments.excluded_patterns, "PATTERN",
+                      "Omit the matching paths, such as '*.pdb' or tools/debug/");
   command.add_flag("--embargo", arguments.is_embargoed, "Encrypt the content until `rankcast release`");
 }
 
@@ -49,18 +50,36 @@ void add_component_options(CLI::App& command, ComponentArguments& arguments) {
 std::string describe_statement(const PackedSource& tree, nlohmann::json& result) {
   if (!tree.statement) return "";
   const ComponentStatement& statement = *tree.statement;
-  result.update({{"product", statement.product}, {"component", statement.component}, {"priority", statement.priority}, {"adopted_count", statement.adopted_tables.size()}});
-  return fmt::format("  component  {}, priority {}, adopted versions: {}\n", statement.get_name(), statement.priority, statement.adopted_tables.size());
+  result.update({{"product", statement.product},
+                 {"component", statement.component},
+                 {"priority", statement.priority},
+                 {"adopted_count", statement.adopted_tables.size()}});
+  return fmt::format("  component  {}, priority {}, adopted versions: {}\n", statement.get_name(),
+                     statement.priority, statement.adopted_tables.size());
 }
 
-void print_preview(const PublishArguments& arguments, const PackedSource& tree, const VersionPreview& preview) {
-  nlohmann::json result{{"name", arguments.reference}, {"dry_run", true}, {"size_bytes", tree.summary.size_bytes}, {"entry_count", tree.summary.entry_count}, {"stored_bytes", preview.stored_bytes}, {"installation_bytes", preview.installation_bytes}, {"excluded", preview.excluded_paths}, {"updates", nlohmann::json::array()}};
-  std::string text = fmt::format("would publish {} ({}, {} stored)\n{}", arguments.reference, format_size(tree.summary.size_bytes), format_size(preview.stored_bytes), describe_statement(tree, result));
+void print_preview(const PublishArguments& arguments, const PackedSource& tree,
+                   const VersionPreview& preview) {
+  nlohmann::json result{
+      {"name", arguments.reference},           {"dry_run", true},
+      {"size_bytes", tree.summary.size_bytes}, {"entry_count", tree.summary.entry_count},
+      {"stored_bytes", preview.stored_bytes},  {"installation_bytes", preview.installation_bytes},
+      {"excluded", preview.excluded_paths},    {"updates", nlohmann::json::array()}};
+  std::string text = fmt::format("would publish {} ({}, {} stored)\n{}", arguments.reference,
+                                 format_size(tree.summary.size_bytes), format_size(preview.stored_bytes),
+                                 describe_statement(tree, result));
   for (const std::string& path : preview.excluded_paths) text += fmt::format("  excludes {}\n", path);
   text += fmt::format("a first installation downloads about {}", format_size(preview.installation_bytes));
   for (const UpdatePreview& update : preview.updates) {
-    result["updates"].push_back({{"installed", update.installed_name}, {"replaced", update.is_replaced}, {"download_bytes", update.download_bytes}, {"deleted", update.deleted_paths}, {"changed", update.changed_paths}});
-    text += fmt::format("\n{} {}, it downloads about {}; changed files: {}, deleted files: {}", update.is_replaced ? "in place of" : "beside", update.installed_name, format_size(update.download_bytes), update.changed_paths.size(), update.deleted_paths.size());
+    result["updates"].push_back({{"installed", update.installed_name},
+                                 {"replaced", update.is_replaced},
+                                 {"download_bytes", update.download_bytes},
+                                 {"deleted", update.deleted_paths},
+                                 {"changed", update.changed_paths}});
+    text += fmt::format("\n{} {}, it downloads about {}; changed files: {}, deleted files: {}",
+                        update.is_replaced ? "in place of" : "beside", update.installed_name,
+                        format_size(update.download_bytes), update.changed_paths.size(),
+                        update.deleted_paths.size());
     for (const std::string& path : update.deleted_paths) text += "\n  deletes " + path;
   }
   arguments.prints_json ? print_json(result) : print_line(text);

@@ -3,7 +3,7 @@
 #include "apps/rankcast/publisher_support.hpp"
 #include "cli/progress_bar.hpp"
 #include "io/posix_file_system.hpp"
-#include "update/verifying_output.hpp"
+#include "update/outputs/verifying_output.hpp"
 
 namespace rankcast {
 

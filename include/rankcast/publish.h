@@ -118,7 +118,9 @@ rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publis
 
 /* These call the function for each item, on the calling thread. Its pointers are valid only during that call.
  * name_prefix may be NULL. */
-rankcast_status rankcast_preview_version(const rankcast_publisher* publisher, const rankcast_publish_request* request, void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data);
+rankcast_status rankcast_preview_version(
+    const rankcast_publisher* publisher, const rankcast_publish_request* request,
+    void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data);
 rankcast_status rankcast_list_embargoed_builds(const rankcast_publisher* publisher, const char* name_prefix,
                                                void (*on_build)(void* user_data,
                                                                 const rankcast_embargoed_build* build),

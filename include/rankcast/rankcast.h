@@ -185,8 +185,11 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
  * is. */
 rankcast_status rankcast_commit_output(const char* output_path);
 
-/* Calls the function for each component, on the calling thread. Its pointers are valid only during that call. */
-rankcast_status rankcast_list_installed_components(const char* output_path, void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data);
+/* Calls the function for each component, on the calling thread. Its pointers are valid only during that call.
+ */
+rankcast_status rankcast_list_installed_components(
+    const char* output_path,
+    void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data);
 
 /* Needs no network. Returns RANKCAST_NOT_FOUND if name is not installed. */
 rankcast_status rankcast_uninstall_component(const char* output_path, const char* name);

@@ -49,7 +49,8 @@ rankcast_progress convert_progress(const Progress& progress) {
 rankcast_options extend_options(const rankcast_options* options) {
   check_argument(options->struct_size == sizeof *options ||
                      options->struct_size == offsetof(rankcast_options, mode) ||
-                     options->struct_size == offsetof(rankcast_options, max_memory_bytes) || options->struct_size == offsetof(rankcast_options, keeps_later_version),
+                     options->struct_size == offsetof(rankcast_options, max_memory_bytes) ||
+                     options->struct_size == offsetof(rankcast_options, keeps_later_version),
                  "struct_size is {}, but this library expects {}; use RANKCAST_OPTIONS_INITIALIZER",
                  options->struct_size, sizeof *options);
   rankcast_options extended{};
@@ -192,21 +193,31 @@ rankcast_status rankcast_recover_output(const char* output_path, rankcast_recove
 }
 
 rankcast_status rankcast_commit_output(const char* output_path) {
-  return client::change_output([&] { return client::commit_output(check_pointer(output_path, "output_path")); });
+  return client::change_output(
+      [&] { return client::commit_output(check_pointer(output_path, "output_path")); });
 }
 
-rankcast_status rankcast_list_installed_components(const char* output_path, void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data) {
+rankcast_status rankcast_list_installed_components(
+    const char* output_path,
+    void (*on_component)(void* user_data, const rankcast_installed_component* component), void* user_data) {
   return catch_errors([&] {
     client::check_argument(on_component != nullptr, "on_component is NULL");
-    for (const auto& component : client::list_installed_components(check_pointer(output_path, "output_path"))) {
-      const rankcast_installed_component converted{component.name.c_str(), component.version_name.c_str(), component.channel.c_str(), component.has_statement, component.priority, component.size_bytes, component.overridden_count};
+    for (const auto& component :
+         client::list_installed_components(check_pointer(output_path, "output_path"))) {
+      const rankcast_installed_component converted{component.name.c_str(),    component.version_name.c_str(),
+                                                   component.channel.c_str(), component.has_statement,
+                                                   component.priority,        component.size_bytes,
+                                                   component.overridden_count};
       on_component(user_data, &converted);
     }
   });
 }
 
 rankcast_status rankcast_uninstall_component(const char* output_path, const char* name) {
-  return client::change_output([&] { return client::uninstall_component(check_pointer(output_path, "output_path"), check_pointer(name, "name")); });
+  return client::change_output([&] {
+    return client::uninstall_component(check_pointer(output_path, "output_path"),
+                                       check_pointer(name, "name"));
+  });
 }
 
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch) {
@@ -334,7 +345,8 @@ const char* rankcast_get_later_version_name(const rankcast_fetch* fetch) {
   const char* name = nullptr;
   catch_errors([&] {
     const client::Outcome* outcome = check_pointer(fetch, "fetch")->find_outcome();
-    if (outcome != nullptr && !outcome->later_version_name.empty()) name = outcome->later_version_name.c_str();
+    if (outcome != nullptr && !outcome->later_version_name.empty())
+      name = outcome->later_version_name.c_str();
   });
   return name;
 }

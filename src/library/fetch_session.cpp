@@ -4,10 +4,10 @@
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
 #include "library/local_output.hpp"
-#include "update/displacement_log.hpp"
-#include "update/estimating_output.hpp"
-#include "update/output.hpp"
-#include "update/preload_output.hpp"
+#include "update/outputs/estimating_output.hpp"
+#include "update/outputs/output.hpp"
+#include "update/outputs/preload_output.hpp"
+#include "update/state/displacement_log.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -131,7 +131,7 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
                           .displaced_paths = &displaced_paths_,
                           .defers_commit = options.mode == Mode::kStage,
                           .later_version_name = options.keeps_later_version ? &later_version_name_ : nullptr,
- .channel_directories = list_channel_directories(file_system_, options),
+                          .channel_directories = list_channel_directories(file_system_, options),
                           .get_confirmed_record = [this] {
                             const FetchNode& node = connection_->get_node();
                             return std::pair(node.get_manifest()->name,
@@ -170,17 +170,19 @@ FetchSession::~FetchSession() try {
 }
 
 bool FetchSession::check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
-                                              const std::optional<ContentReference>& withdrawn) {
+                                             const std::optional<ContentReference>& withdrawn) {
   bool is_replaced = false;
   for (const StagedPublication& staged : list_staged_publications(file_system_, changed_output_path_)) {
     const ContentReference& version = staged.version;
     // An outdated router can have an earlier build of the name, or the withdrawal of one.
-    const bool is_obsolete = sequence_number >= staged.sequence_number &&
-         ((withdrawn && withdrawn->name == version.name && (!withdrawn->content_id || withdrawn == version)) ||
+    const bool is_obsolete =
+        sequence_number >= staged.sequence_number &&
+        ((withdrawn && withdrawn->name == version.name && (!withdrawn->content_id || withdrawn == version)) ||
          (manifest != nullptr && manifest->name == version.name && get_reference(*manifest) != version));
     is_replaced |= is_obsolete && !staged.is_parked;
     if (!is_obsolete || !staged.is_parked) continue;
-    if (const auto path = find_withdrawal_path(file_system_, staged.directory)) create_withdrawal_file(file_system_, *path);
+    if (const auto path = find_withdrawal_path(file_system_, staged.directory))
+      create_withdrawal_file(file_system_, *path);
   }
   return is_replaced;
 }
@@ -193,8 +195,8 @@ void FetchSession::check_staged_version(const FetchNode& node) {
   const bool is_denied = !is_successful && node.get_result()->error().code == ErrorCode::kNotFound &&
                          !node.get_resolution().manifest;
   if (check_staged_publications(node.get_resolution().manifest.get(),
-                                 is_denied ? UINT64_MAX : node.get_resolution().sequence_number,
-                                 node.find_withdrawn_reference())) {
+                                is_denied ? UINT64_MAX : node.get_resolution().sequence_number,
+                                node.find_withdrawn_reference())) {
     // The next fetch resumes an unfinished download of the new build.
     obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
                                                                        : RemovalScope::kStagingRecords;
@@ -234,7 +236,8 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
     reports_displaced_paths_ = true;
   }
   const std::string differences = verification_.describe_differences();
-  if (differences.empty()) return {.displaced_paths = displaced_paths_, .data = data_, .later_version_name = later_version_name_};
+  if (differences.empty())
+    return {.displaced_paths = displaced_paths_, .data = data_, .later_version_name = later_version_name_};
   Outcome outcome{Status::kMismatch,
                   fmt::format("the output differs from {}{}", node.get_manifest()->name, differences)};
   for (const DamagedEntry& entry : verification_.damaged_entries) outcome.damaged_paths.push_back(entry.path);

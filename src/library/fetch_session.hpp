@@ -4,11 +4,11 @@
 #include "client/file_output.hpp"
 #include "library/connection.hpp"
 #include "runtime/thread_pool_executor.hpp"
-#include "update/memory_output.hpp"
-#include "update/staged_source.hpp"
-#include "update/staging_removal.hpp"
-#include "update/state_lock.hpp"
-#include "update/verifying_output.hpp"
+#include "update/commit/staging_removal.hpp"
+#include "update/outputs/memory_output.hpp"
+#include "update/outputs/verifying_output.hpp"
+#include "update/state/staged_source.hpp"
+#include "update/state/state_lock.hpp"
 
 namespace rankcast::client {
 
@@ -43,7 +43,7 @@ class FetchSession {
   /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again. It
   /// marks each parked version for which that holds as withdrawn.
   bool check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
-                                  const std::optional<ContentReference>& withdrawn);
+                                 const std::optional<ContentReference>& withdrawn);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;

@@ -2,12 +2,12 @@
 
 #include "library/exception.hpp"
 #include "runtime/platform.hpp"
-#include "update/displacement_log.hpp"
-#include "update/overridden_files.hpp"
-#include "update/recovery.hpp"
-#include "update/staged_commit.hpp"
-#include "update/staging_removal.hpp"
-#include "update/uninstallation.hpp"
+#include "update/commit/recovery.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/commit/staging_removal.hpp"
+#include "update/commit/uninstallation.hpp"
+#include "update/plan/overridden_files.hpp"
+#include "update/state/displacement_log.hpp"
 
 namespace rankcast::client {
 
@@ -46,15 +46,19 @@ std::vector<InstalledComponent> list_installed_components(const std::filesystem:
   const std::vector<VersionRecord> records = unwrap_result(read_version_records(file_system, path));
   std::vector<InstalledComponent> components;
   for (const auto& [provenance, files, retired_directories] : records) {
-    components.push_back({.name = get_installed_name(provenance), .version_name = provenance.version_name,
-                          .channel = provenance.requested_name == provenance.version_name ? "" : provenance.requested_name,
-                          .has_statement = provenance.statement.has_value(),
-                          .priority = provenance.statement ? provenance.statement->priority : 0,
-                          .size_bytes = files.get_stream_size()});
+    components.push_back(
+        {.name = get_installed_name(provenance),
+         .version_name = provenance.version_name,
+         .channel = provenance.requested_name == provenance.version_name ? "" : provenance.requested_name,
+         .has_statement = provenance.statement.has_value(),
+         .priority = provenance.statement ? provenance.statement->priority : 0,
+         .size_bytes = files.get_stream_size()});
     for (const TreeEntry& entry : files.get_entries())
       components.back().overridden_count += is_file_overridden(provenance, files, entry, records) ? 1 : 0;
   }
-  std::ranges::sort(components, {}, [](const InstalledComponent& component) { return std::tie(component.priority, component.name); });
+  std::ranges::sort(components, {}, [](const InstalledComponent& component) {
+    return std::tie(component.priority, component.name);
+  });
   return components;
 }
 

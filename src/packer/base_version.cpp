@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "update/entry_content.hpp"
-#include "update/tree_output.hpp"
+#include "update/reader/tree_output.hpp"
+#include "update/scan/entry_content.hpp"
 
 namespace rankcast {
 namespace {
@@ -50,7 +50,7 @@ Result<bool> is_compressible(const SourceTree& file) {
 }
 
 VersionDescription describe_tree_version(const Pack& pack, const TreeFooter& footer, const TreeIndex& index) {
-  return {pack.content->name, !index.file_hash, footer.statement, hash_file_table(index.files),
+  return {pack.content->name,           !index.file_hash, footer.statement, hash_file_table(index.files),
           identify_version(index).hash, index.files};
 }
 

@@ -8,7 +8,7 @@
 #include <regex>
 
 #include "content/name.hpp"
-#include "update/staging_locations.hpp"
+#include "update/commit/staging_locations.hpp"
 
 namespace rankcast {
 namespace {

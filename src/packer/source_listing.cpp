@@ -3,7 +3,7 @@
 #include <fnmatch.h>
 
 #include "packer/portable_names.hpp"
-#include "update/overridden_files.hpp"
+#include "update/plan/overridden_files.hpp"
 
 namespace rankcast {
 namespace {
@@ -12,8 +12,10 @@ tl::unexpected<Error> make_path_error(const std::filesystem::path& path, std::st
   return make_error(ErrorCode::kInvalidArgument, "{} {}", path.string(), reason);
 }
 
-/// A pattern without a slash matches a name at any depth. One that ends with a slash matches only directories.
-bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root, const std::string& path, std::string pattern) {
+/// A pattern without a slash matches a name at any depth. One that ends with a slash matches only
+/// directories.
+bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root, const std::string& path,
+                     std::string pattern) {
   const bool needs_directory = pattern.ends_with('/');
   if (needs_directory) pattern.pop_back();
   const bool is_anchored = pattern.find('/') != std::string::npos;
@@ -21,7 +23,10 @@ bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root,
   if (pattern.starts_with('/')) pattern.erase(0, 1);
   const std::string subject = is_anchored ? path : path.substr(path.rfind('/') + 1);
   return fnmatch(pattern.c_str(), subject.c_str(), FNM_PATHNAME) == 0 &&
-         (!needs_directory || file_system.get_link_status(root / path).value_or(std::nullopt).value_or(FileStatus()).is_directory);
+         (!needs_directory || file_system.get_link_status(root / path)
+                                  .value_or(std::nullopt)
+                                  .value_or(FileStatus())
+                                  .is_directory);
 }
 
 Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
@@ -50,7 +55,8 @@ Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::f
 
 }  // namespace
 
-Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root, std::span<const std::string> excluded_patterns) {
+Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root,
+                                            std::span<const std::string> excluded_patterns) {
   SourceListing listing;
   std::vector<EntryDescription> entries;
   std::vector<std::string> prefixes{""};
@@ -63,7 +69,9 @@ Result<SourceListing> list_source_directory(FileSystem& file_system, const std::
       const std::string path = prefix + name;
       // The source can be an installation.
       const bool is_excluded = path == kPortableRecordsName || path == kOverriddenDirectoryName ||
-          std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) { return matches_pattern(file_system, root, path, pattern); });
+                               std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) {
+                                 return matches_pattern(file_system, root, path, pattern);
+                               });
       if (is_excluded) listing.excluded_paths.push_back(path);
       return is_excluded;
     });

@@ -6,11 +6,12 @@
 namespace rankcast {
 
 struct SourceListing {
-  FileTable files;  ///< It has no hashes.
+  FileTable files;                          ///< It has no hashes.
   std::vector<std::string> excluded_paths;  ///< Without the entries of an excluded directory.
 };
 
 /// It follows no symbolic link under `root`. For `excluded_patterns`, see docs/updates.md.
-Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root, std::span<const std::string> excluded_patterns);
+Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root,
+                                            std::span<const std::string> excluded_patterns);
 
 }  // namespace rankcast

@@ -121,7 +121,8 @@ Result<> SourceTree::read_verified_stream(EntryReader& reader, uint64_t stream_o
 }
 
 Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesystem::path& root,
-                                    size_t thread_count, PackProgress& progress, std::span<const std::string> excluded_patterns) {
+                                    size_t thread_count, PackProgress& progress,
+                                    std::span<const std::string> excluded_patterns) {
   const auto status = file_system.get_status(root);
   RANKCAST_RETURN_IF_ERROR(status);
   SourceTree tree{.file_system = &file_system, .root = root};

@@ -50,6 +50,7 @@ struct SourceTree {
 
 /// Reads all of `root`. A path that some client could not install is an ErrorCode::kInvalidArgument.
 Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesystem::path& root,
-                                    size_t thread_count, PackProgress& progress, std::span<const std::string> excluded_patterns = {});
+                                    size_t thread_count, PackProgress& progress,
+                                    std::span<const std::string> excluded_patterns = {});
 
 }  // namespace rankcast

@@ -5,7 +5,7 @@
 
 #include "packer/delta_writer.hpp"
 #include "packer/pack_plan.hpp"
-#include "update/entry_content.hpp"
+#include "update/scan/entry_content.hpp"
 
 namespace rankcast {
 namespace {

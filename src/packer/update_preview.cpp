@@ -1,6 +1,6 @@
 #include "packer/update_preview.hpp"
 
-#include "update/provenance.hpp"
+#include "update/state/provenance.hpp"
 
 namespace rankcast {
 
@@ -20,7 +20,8 @@ VersionPreview preview_tree(const PackedTree& tree, uint64_t stored_bytes,
             replaces_version(provenance, make_provenance(version.name, {}, version.statement, version.files)),
         delta == tree.deltas.end() ? preview.installation_bytes : table_bytes + delta->range.size_bytes);
     for (const TreeEntry& entry : version.files.get_entries()) {
-      if (!version.is_directory || entry.type == EntryType::kDirectory || has_equal_entry(files, version.files, entry))
+      if (!version.is_directory || entry.type == EntryType::kDirectory ||
+          has_equal_entry(files, version.files, entry))
         continue;
       if (files.find_entry(entry.get_path())) {
         update.changed_paths.push_back(entry.get_path());

@@ -81,8 +81,16 @@ void run_unpublish(const SharedContext& shared_context, const std::string& name,
 
 PublishRequest convert_publish_request(const Request& request) {
   const int level = request.compression_level.value_or(1);
-  check_argument(level >= 1 && level <= kMaxCompressionLevel, "compression_level is {}, but must be from 1 to {}", level, kMaxCompressionLevel);
-  return {request.source_path, request.name, {request.base_names, request.trusted_key_files, request.compression_level, request.is_embargoed, {request.product, request.component, request.adopted_names, request.priority}, request.excluded_patterns}};
+  check_argument(level >= 1 && level <= kMaxCompressionLevel,
+                 "compression_level is {}, but must be from 1 to {}", level, kMaxCompressionLevel);
+  return {request.source_path,
+          request.name,
+          {request.base_names,
+           request.trusted_key_files,
+           request.compression_level,
+           request.is_embargoed,
+           {request.product, request.component, request.adopted_names, request.priority},
+           request.excluded_patterns}};
 }
 
 /// A time after the year 2262 becomes the last one that the clock can represent.
@@ -100,16 +108,22 @@ Publisher::Publisher(const Options& options)
 
 std::vector<UpdatePreview> Publisher::preview_version(const Request& request) const {
   const PublishRequest converted = convert_publish_request(request);
-  const PackedSource tree = run_operation(*context_, [&](const PublisherContext& context) { return rankcast::preview_version(context, converted); });
+  const PackedSource tree = run_operation(*context_, [&](const PublisherContext& context) {
+    return rankcast::preview_version(context, converted);
+  });
   std::vector<UpdatePreview> updates;
   for (const auto& update : tree.preview.value_or(VersionPreview()).updates)
-    updates.push_back({update.installed_name, update.is_replaced, update.download_bytes, update.deleted_paths});
+    updates.push_back(
+        {update.installed_name, update.is_replaced, update.download_bytes, update.deleted_paths});
   return updates;
 }
 
 Publication Publisher::publish_version(const Request& request) const {
   const PublishRequest converted = convert_publish_request(request);
-  const auto [manifest, tree, origins, update_bytes] = run_operation(*context_, [&](const PublisherContext& context) { return rankcast::publish_version(context, converted); }, kRequiredStoreCount);
+  const auto [manifest, tree, origins, update_bytes] = run_operation(
+      *context_,
+      [&](const PublisherContext& context) { return rankcast::publish_version(context, converted); },
+      kRequiredStoreCount);
   return {to_string(manifest.content_id), tree ? tree->summary.size_bytes : manifest.size_bytes,
           manifest.size_bytes, update_bytes.value_or(0)};
 }

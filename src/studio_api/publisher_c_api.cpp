@@ -65,7 +65,7 @@ studio::Request convert_request(const rankcast_publish_request* given_request) {
           .component = convert_optional_text(request.component),
           .adopted_names = convert_list(request.adopted_names),
           .priority = request.priority == nullptr ? std::nullopt : std::optional(*request.priority),
- .excluded_patterns = convert_list(request.excluded_patterns)};
+          .excluded_patterns = convert_list(request.excluded_patterns)};
 }
 
 std::optional<std::chrono::system_clock::time_point> convert_release_time(uint64_t release_time_us) {
@@ -100,8 +100,7 @@ rankcast_status rankcast_publish_version(const rankcast_publisher* publisher,
                                          rankcast_publication* publication) {
   return catch_errors([&] {
     const studio::Publication result =
-        check_pointer(publisher, "publisher")
-            ->publish_version(convert_request(request));
+        check_pointer(publisher, "publisher")->publish_version(convert_request(request));
     if (publication == nullptr) return;
     *publication = {.size_bytes = result.size_bytes,
                     .stored_bytes = result.stored_bytes,
@@ -148,13 +147,17 @@ rankcast_status rankcast_set_channel_at_release(const rankcast_publisher* publis
   });
 }
 
-rankcast_status rankcast_preview_version(const rankcast_publisher* publisher, const rankcast_publish_request* request, void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data) {
+rankcast_status rankcast_preview_version(
+    const rankcast_publisher* publisher, const rankcast_publish_request* request,
+    void (*on_update)(void* user_data, const rankcast_update_preview* update), void* user_data) {
   return catch_errors([&] {
     check_argument(on_update != nullptr, "on_update is NULL");
-    for (const auto& update : check_pointer(publisher, "publisher")->preview_version(convert_request(request))) {
+    for (const auto& update :
+         check_pointer(publisher, "publisher")->preview_version(convert_request(request))) {
       std::vector<const char*> deleted_paths(update.deleted_paths.size() + 1);
       std::ranges::transform(update.deleted_paths, deleted_paths.begin(), &std::string::c_str);
-      const rankcast_update_preview converted{update.installed_name.c_str(), update.is_replaced, update.download_bytes, deleted_paths.data()};
+      const rankcast_update_preview converted{update.installed_name.c_str(), update.is_replaced,
+                                              update.download_bytes, deleted_paths.data()};
       on_update(user_data, &converted);
     }
   });

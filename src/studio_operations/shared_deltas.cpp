@@ -5,7 +5,7 @@
 #include "studio_operations/content_aliases.hpp"
 #include "studio_operations/output_fetcher.hpp"
 #include "tree/rollback_delta.hpp"
-#include "update/memory_output.hpp"
+#include "update/outputs/memory_output.hpp"
 
 namespace rankcast {
 namespace {

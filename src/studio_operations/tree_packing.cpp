@@ -209,8 +209,9 @@ std::vector<VersionDescription> fetch_adopted_versions(const TreeArguments& argu
 
 enum class PackPurpose : uint8_t { kPublish, kPreview };
 
-PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                        const PublisherContext& context, PackProgress& progress, PublisherOptions& options) {
+PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
+                        const std::filesystem::path& temporary_directory, const PublisherContext& context,
+                        PackProgress& progress, PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
   PackOptions pack_options{.thread_count = get_pack_thread_count()};
@@ -221,17 +222,20 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments, con
   const std::vector<BaseVersion>& bases = fetched_bases.versions;
   std::vector<VersionDescription> base_descriptions;
   std::ranges::transform(bases, std::back_inserter(base_descriptions), &BaseVersion::describe_version);
-  const std::vector<VersionDescription> adopted_versions = fetch_adopted_versions(arguments, fetcher, context.private_key);
+  const std::vector<VersionDescription> adopted_versions =
+      fetch_adopted_versions(arguments, fetcher, context.private_key);
   if (arguments.component.is_stated())
-    pack_options.statement = get_or_throw(make_component_statement(arguments.component, base_descriptions, adopted_versions));
-  SourceTree source =
-      get_or_throw(read_source_tree(file_system, options.source_path, pack_options.thread_count, progress, arguments.excluded_patterns));
+    pack_options.statement =
+        get_or_throw(make_component_statement(arguments.component, base_descriptions, adopted_versions));
+  SourceTree source = get_or_throw(read_source_tree(
+      file_system, options.source_path, pack_options.thread_count, progress, arguments.excluded_patterns));
   const std::vector<Manifest> dependencies = list_dependencies(context, fetched_bases.manifests);
   NameChangeRequest lookup_request = make_lookup_request(options.name, context.private_key);
   lookup_request.proposer_options.precedes_publish = true;
-  const NameChangeOutcome lookup = purpose == PackPurpose::kPublish && (arguments.is_embargoed || !bases.empty())
-                                       ? run_name_change(context, lookup_request)
-                                       : NameChangeOutcome();
+  const NameChangeOutcome lookup =
+      purpose == PackPurpose::kPublish && (arguments.is_embargoed || !bases.empty())
+          ? run_name_change(context, lookup_request)
+          : NameChangeOutcome();
   const RecordSet& records = lookup.records;
   options.revocations = lookup.revocations;
   if (arguments.is_embargoed) {
@@ -350,8 +354,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
                           statement->get_name(), statement->priority);
     return std::nullopt;
   }
-  SourceTree source =
-      get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(), progress, arguments.excluded_patterns));
+  SourceTree source = get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(),
+                                                    progress, arguments.excluded_patterns));
   if (source.file_hash != index.file_hash ||
       (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))
     return std::nullopt;
@@ -404,13 +408,16 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(PackPurpose::kPublish, arguments, temporary_directory, context.copy_without_handlers(), progress, options);
+    return run_packer(PackPurpose::kPublish, arguments, temporary_directory, context.copy_without_handlers(),
+                      progress, options);
   });
 }
 
-PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory, const PublisherContext& context, PublisherOptions options) {
+PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                            const PublisherContext& context, PublisherOptions options) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(PackPurpose::kPreview, arguments, temporary_directory, context.copy_without_handlers(), progress, options);
+    return run_packer(PackPurpose::kPreview, arguments, temporary_directory, context.copy_without_handlers(),
+                      progress, options);
   });
 }
 

@@ -48,7 +48,8 @@ PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::
                          const PublisherContext& context, PublisherOptions& options);
 
 /// Like pack_source(), but it changes no name and packs no rollback. The result has a preview.
-PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory, const PublisherContext& context, PublisherOptions options);
+PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
+                            const PublisherContext& context, PublisherOptions options);
 
 /// If `options.name` is published with the files of `options.source_path`, makes `options` sign
 /// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it

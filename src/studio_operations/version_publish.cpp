@@ -194,28 +194,29 @@ void remove_deltas_if_cancelled(const PublisherContext& context, const Manifest&
 }
 
 void warn_about_tree(const PublisherContext& context, const std::string& name, const PackedSource& tree) {
-    if (tree.uninstallable_link_path) {
-      context.handle_warning(
-          fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy",
-                      name, *tree.uninstallable_link_path));
-    }
-    for (const Manifest& base : tree.unreadable_bases) {
-      context.handle_warning(
-          fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
-                      "bases; after that release, add those from {0} with the same command",
-                      base.name, name));
-    }
-    for (const std::string& base_name : tree.unadopted_base_names) {
-      context.handle_warning(fmt::format(
-          "--base {0} has no statement, so a console that has fetched it by name keeps its files; if "
-          "it is an earlier version of {1}, publish with --adopt {0}",
-          base_name, tree.statement->get_name()));
-    }
+  if (tree.uninstallable_link_path) {
+    context.handle_warning(
+        fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy", name,
+                    *tree.uninstallable_link_path));
+  }
+  for (const Manifest& base : tree.unreadable_bases) {
+    context.handle_warning(
+        fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "
+                    "bases; after that release, add those from {0} with the same command",
+                    base.name, name));
+  }
+  for (const std::string& base_name : tree.unadopted_base_names) {
+    context.handle_warning(fmt::format(
+        "--base {0} has no statement, so a console that has fetched it by name keeps its files; if "
+        "it is an earlier version of {1}, publish with --adopt {0}",
+        base_name, tree.statement->get_name()));
+  }
 }
 
 bool is_statement_missing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
   std::error_code error;
-  return !arguments.base_names.empty() && !arguments.component.is_stated() && std::filesystem::is_directory(source_path, error);
+  return !arguments.base_names.empty() && !arguments.component.is_stated() &&
+         std::filesystem::is_directory(source_path, error);
 }
 
 PublishOutcome publish_source(const PublisherContext& context, const TreeArguments& arguments,
@@ -277,13 +278,15 @@ PublisherOptions make_publisher_options(const PublisherContext& context, const s
 PublisherOptions make_request_options(const PublisherContext& context, const PublishRequest& request) {
   // The file system reads an empty path as the working directory.
   if (request.source_path.empty())
-    throw CommandError({ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, "the path of the file or directory to publish is empty"});
   std::error_code error;
   const bool is_file = std::filesystem::is_regular_file(request.source_path, error);
   get_or_throw(check_component_arguments(request.tree.component, !is_file));
   if (is_file && !request.tree.excluded_patterns.empty())
     throw CommandError({ErrorCode::kInvalidArgument, "--exclude applies only to a directory"});
-  return make_publisher_options(context, get_or_throw(parse_publishable_name(request.name)), request.source_path);
+  return make_publisher_options(context, get_or_throw(parse_publishable_name(request.name)),
+                                request.source_path);
 }
 
 }  // namespace
@@ -291,7 +294,11 @@ PublisherOptions make_request_options(const PublisherContext& context, const Pub
 PackedSource preview_version(const PublisherContext& context, const PublishRequest& request) {
   const PublisherOptions options = make_request_options(context, request);
   if (!needs_packing(request.tree, options.source_path)) {
-    const uint64_t size_bytes = get_or_throw(PosixFileSystem(SyncSupport::kOptional).open_file(options.source_path, OpenMode::kRead).and_then([](const auto& file) { return file->get_status(); })).size_bytes;
+    const uint64_t size_bytes =
+        get_or_throw(PosixFileSystem(SyncSupport::kOptional)
+                         .open_file(options.source_path, OpenMode::kRead)
+                         .and_then([](const auto& file) { return file->get_status(); }))
+            .size_bytes;
     return {.summary = {size_bytes, 1}, .preview = VersionPreview{size_bytes, size_bytes}};
   }
   if (is_statement_missing(request.tree, options.source_path))

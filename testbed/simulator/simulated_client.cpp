@@ -9,7 +9,7 @@
 #include "testbed/workload/client_paths.hpp"
 #include "testbed/workload/object_files.hpp"
 #include "testbed/workload/tree_sink.hpp"
-#include "update/output.hpp"
+#include "update/outputs/output.hpp"
 
 namespace rankcast::testbed {
 

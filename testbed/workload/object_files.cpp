@@ -3,7 +3,7 @@
 #include "base/geometry.hpp"
 #include "base/random.hpp"
 #include "packer/tree_packer.hpp"
-#include "update/commit_log.hpp"
+#include "update/commit/commit_log.hpp"
 
 namespace rankcast::testbed {
 namespace {

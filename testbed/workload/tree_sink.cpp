@@ -1,7 +1,7 @@
 #include "testbed/workload/tree_sink.hpp"
 
 #include "testbed/workload/object_files.hpp"
-#include "update/tree_output.hpp"
+#include "update/reader/tree_output.hpp"
 
 namespace rankcast::testbed {
 namespace {

@@ -55,7 +55,7 @@ def test_directory_with_a_base_must_state_its_component(console):
     assert "--adopt /game/1" in publish.read_stderr()
     for arguments, cause in ((["--adopt=/moon/1"], "is a version of starfall/moon"),
                              (["--priority=2000000"], "--priority is 2000000")):
-        publish = console.publish_files("/game/2", {"new": "2"}, *arguments, component="game", expected_code=2)
+        publish = console.publish_files("/game/2", {"a": "2"}, *arguments, component="game", expected_code=2)
         assert cause in publish.read_stderr()
     assert "lower-case" in console.publish_files("/game/2", {"new": "2"}, component="Game",
                                                  expected_code=2).read_stderr()
@@ -108,7 +108,8 @@ def test_uninstall_restores_the_current_version_of_an_overridden_file(console):
 
 def test_commit_installs_each_staged_component_that_is_not_withdrawn(console):
     for component in ("game", "hd", "moon"):
-        console.publish_files(f"/{component}/1", {component: "1", "shared": component[:2]}, component=component)
+        console.publish_files(f"/{component}/1", {component: "1", "shared": component[:2]},
+                              component=component)
         console.fetch_name(f"/{component}/1", "--stage")
     console.network.change_name("unpublish", "/hd/1")
     console.fetch_name("/hd/1", expected_code=4)
@@ -156,8 +157,9 @@ def test_dry_run_predicts_the_update_and_exclusions_apply(console):
                                                component="game").read_stdout())
     console.fetch_name("/game/2", expected_code=4)
     assert preview["excluded"] == [".git", "bin/game.pdb", "logs/debug", "tools/x"]
-    assert [(row["installed"], row["replaced"], row["deleted"], row["changed"]) for row in preview["updates"]] == [
-        ("/game/1", True, ["old/map"], ["config"]), ("/moon/1", False, [], [])]
+    assert [(row["installed"], row["replaced"], row["deleted"], row["changed"])
+            for row in preview["updates"]] == [("/game/1", True, ["old/map"], ["config"]),
+                                               ("/moon/1", False, [], [])]
     assert preview["updates"][0]["download_bytes"] < 10_000 < 1_000_000 < preview["installation_bytes"]
 
     report = json.loads(console.publish_files("/game/2", files, *arguments, component="game").read_stdout())

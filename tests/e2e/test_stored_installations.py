@@ -21,7 +21,7 @@ def test_fetch_of_either_version_completes_a_stored_installation(network, tmp_pa
     router = network.start_router()
     versions = [Content(f"/game/{number}", tmp_path / f"fixture/source-{number}") for number in (1, 2)]
     for version in versions:
-        network.start_publish(Content(f"/earlier{version.name}", version.path), component=None).wait_for_exit()
+        publish_version(network, Content(f"/earlier{version.name}", version.path), component=None)
     publish_version(network, versions[0], *(f"--adopt=/earlier{version.name}" for version in versions))
     publish_version(network, versions[1], "--base", versions[0].name)
     version = versions[version_index]

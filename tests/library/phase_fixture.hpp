@@ -26,11 +26,19 @@ class PhaseFixture : public testing::Test {
   /// As in the programs, the logger exists before the first thread that uses it.
   static void SetUpTestSuite() { spdlog::default_logger(); }
 
-  PhaseFixture() { studio::Publisher(publisher_options).publish_version(make_version_request(old_path, kOldName)); }
+  PhaseFixture() {
+    studio::Publisher(publisher_options).publish_version(make_version_request(old_path, kOldName));
+  }
 
   static studio::Request make_version_request(const std::filesystem::path& path, const std::string& name,
-                                              std::vector<std::string> base_names = {}, bool is_embargoed = false) {
-    return {.source_path = path, .name = name, .base_names = std::move(base_names), .is_embargoed = is_embargoed, .product = "starfall", .component = "game"};
+                                              std::vector<std::string> base_names = {},
+                                              bool is_embargoed = false) {
+    return {.source_path = path,
+            .name = name,
+            .base_names = std::move(base_names),
+            .is_embargoed = is_embargoed,
+            .product = "starfall",
+            .component = "game"};
   }
 
   /// Returns the names and bytes of the files in `path`.

@@ -34,7 +34,12 @@ Status run_c_publish(const Options& options, const Request& request, PhaseHandle
   EXPECT_EQ(rankcast_create_publisher(&c_options, &handle), RANKCAST_OK);
   const std::shared_ptr<rankcast_publisher> publisher(handle, rankcast_destroy_publisher);
   const std::array<const char*, 2> base_names{request.base_names.at(0).c_str()};
-  const rankcast_publish_request c_request{.struct_size = sizeof c_request, .source_path = request.source_path.c_str(), .name = request.name.c_str(), .base_names = base_names.data(), .product = request.product.c_str(), .component = request.component.c_str()};
+  const rankcast_publish_request c_request{.struct_size = sizeof c_request,
+                                           .source_path = request.source_path.c_str(),
+                                           .name = request.name.c_str(),
+                                           .base_names = base_names.data(),
+                                           .product = request.product.c_str(),
+                                           .component = request.component.c_str()};
   return static_cast<Status>(rankcast_publish_version(handle, &c_request, nullptr));
 }
 

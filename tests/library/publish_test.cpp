@@ -112,8 +112,12 @@ class PublishLibraryTest : public testing::Test {
     const std::array<const char*, 2> base_names{request.base_names.empty() ? nullptr
                                                                            : request.base_names[0].c_str()};
     const Request stated = make_game_request(request);
-    const rankcast_publish_request c_request{.struct_size = sizeof c_request, .source_path = request.source_path.c_str(),
-       .name = request.name.c_str(), .base_names = base_names.data(), .product = stated.product.c_str(), .component = stated.component.c_str()};
+    const rankcast_publish_request c_request{.struct_size = sizeof c_request,
+                                             .source_path = request.source_path.c_str(),
+                                             .name = request.name.c_str(),
+                                             .base_names = base_names.data(),
+                                             .product = stated.product.c_str(),
+                                             .component = stated.component.c_str()};
     const rankcast_status status = rankcast_publish_version(c_publisher, &c_request, nullptr);
     rankcast_destroy_publisher(c_publisher);
     return static_cast<Status>(status);
@@ -196,10 +200,13 @@ TEST_F(PublishLibraryTest, CApiCommitReportsTheFileThatItDisplaces) {
 }
 
 TEST_F(PublishLibraryTest, ShipsAnUpdateUnderEmbargoAndRollsItBack) {
-  EXPECT_EQ(publisher.publish_version(make_game_request({write_version("one"), "/game/1"})).size_bytes, 100'003);
+  EXPECT_EQ(publisher.publish_version(make_game_request({write_version("one"), "/game/1"})).size_bytes,
+            100'003);
   const uint64_t first_version = publisher.set_channel("/game/stable", "/game/1");
-  EXPECT_GT(publisher.publish_version(make_game_request({write_version("two"), "/game/2", {"/game/stable"}, true})).update_bytes,
-            0);
+  EXPECT_GT(
+      publisher.publish_version(make_game_request({write_version("two"), "/game/2", {"/game/stable"}, true}))
+          .update_bytes,
+      0);
   publisher.release_name("/game/2", std::chrono::system_clock::now() + 24h);
   EXPECT_EQ(fetch_version("/game/2"), "exit 5");
   publisher.release_name("/game/2");
@@ -360,7 +367,8 @@ TEST_F(PublishLibraryTest, RollbackDeltaDoesNotOutliveABaseThatIsUnpublishedDuri
       }
       return true;
     };
-    Publisher(options).publish_version(make_game_request({write_version("two " + phase), "/game/2", {"/game/1"}}));
+    Publisher(options).publish_version(
+        make_game_request({write_version("two " + phase), "/game/2", {"/game/1"}}));
     EXPECT_FALSE(is_base_published);
     EXPECT_THAT(list_names("/game/1"), testing::IsEmpty());
     publisher.unpublish_name("/game/2");
@@ -383,7 +391,8 @@ TEST_F(PublishLibraryTest, PublishFailsIfABaseWhoseDataItDoesNotReuseIsUnpublish
 TEST_F(PublishLibraryTest, UnrelatedUnpublishKeepsTheAliasesOfARunningPublish) {
   const std::string text = make_hexadecimal_text(2'000'000);
   publisher.publish_version(make_game_request({write_file("one/data", text).parent_path(), "/game/1"}));
-  publisher.publish_version(make_game_request({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}}));
+  publisher.publish_version(
+      make_game_request({write_file("two/data", text).parent_path(), "/game/2", {"/game/1"}}));
   publisher.publish_version({write_file("notes", "text"), "/other"});
   publisher.unpublish_name("/game/1");
   std::vector<Manifest> contents = list_manifests(make_context(), "/game/2");
@@ -605,7 +614,13 @@ TEST_F(PublishLibraryTest, CApiRunsEveryOperation) {
   publisher.publish_version(make_game_request({write_version("one"), "/game/1"}));
   const std::filesystem::path source_path = write_version("two");
   const std::array<const char*, 2> base_names{"/game/1"};
-  const rankcast_publish_request request{.struct_size = sizeof request, .source_path = source_path.c_str(), .name = "/game/2", .base_names = base_names.data(), .is_embargoed = true, .product = "starfall", .component = "game"};
+  const rankcast_publish_request request{.struct_size = sizeof request,
+                                         .source_path = source_path.c_str(),
+                                         .name = "/game/2",
+                                         .base_names = base_names.data(),
+                                         .is_embargoed = true,
+                                         .product = "starfall",
+                                         .component = "game"};
   rankcast_publication publication{};
   EXPECT_EQ(rankcast_publish_version(c_publisher, &request, &publication), RANKCAST_OK);
   EXPECT_GT(publication.update_bytes, 0);

@@ -4,10 +4,10 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
-#include "update/output.hpp"
-#include "update/overridden_files.hpp"
-#include "update/staged_commit.hpp"
-#include "update/uninstallation.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/commit/uninstallation.hpp"
+#include "update/outputs/output.hpp"
+#include "update/plan/overridden_files.hpp"
 
 namespace rankcast {
 namespace {
@@ -91,7 +91,8 @@ class ComponentModelTest : public TreeFixture {
     version.files[component.label + ".version"] = {EntryType::kFile, std::to_string(contents.records.size())};
     for (int index = 0; index < 4; ++index) {
       if (random_.sample_below(3) > 0)
-        version.files[fmt::format("common/{}", index)] = {EntryType::kExecutable, make_random_text(500, index)};
+        version.files[fmt::format("common/{}", index)] = {EntryType::kExecutable,
+                                                          make_random_text(500, index)};
       if (random_.sample_below(2) == 0) {
         version.files[fmt::format("data{}/{}-{}", index % 2, component.label, index)] = {
             EntryType::kFile, make_random_text(100, random_.sample_below(3))};
@@ -99,7 +100,8 @@ class ComponentModelTest : public TreeFixture {
     }
     for (int index = 0; index < 3 && version.has_statement; ++index) {
       if (random_.sample_below(2) == 0) {
-        version.files[fmt::format("contested/{0}/{0}", index)] = {EntryType::kFile, make_random_text(100, random_.sample_below(4))};
+        version.files[fmt::format("contested/{0}/{0}", index)] = {
+            EntryType::kFile, make_random_text(100, random_.sample_below(4))};
       }
     }
     std::vector<Version> bases;
@@ -136,7 +138,9 @@ class ComponentModelTest : public TreeFixture {
     if (!version.has_statement) return;
     note_step("stage", version.manifest->name);
     MemoryFetch fetch(contents);
-    const auto output = open_output(disk, fetch.executor, kOutputPath, {.requested_name = version.manifest->name, .defers_commit = true}).value();
+    const auto output = open_output(disk, fetch.executor, kOutputPath,
+                                    {.requested_name = version.manifest->name, .defers_commit = true})
+                            .value();
     fetch.begin_content(*output, version.manifest);
     const Result<> result = fetch.run_fetch();
     ASSERT_TRUE(result) << result.error().message << trace_;
@@ -145,12 +149,18 @@ class ComponentModelTest : public TreeFixture {
   }
 
   void commit_versions() {
-    const auto staged_count = std::ranges::count_if(components_, [](const auto& component) { return component.staged.has_value(); });
+    const auto staged_count = std::ranges::count_if(
+        components_, [](const auto& component) { return component.staged.has_value(); });
     if (staged_count == 0) return;
     note_step(staged_count > 1 ? "commit of several" : "commit", "");
     const auto result = commit_staged_output(disk, kOutputPath, 0);
     // Only the edit of a file that a staged version keeps can fail the commit. A fetch repairs that.
-    EXPECT_TRUE(result || std::ranges::any_of(edited_paths_, [&](const std::string& path) { return result.error().message.find(path + " has changed") != std::string::npos; })) << result.error().message << trace_;
+    EXPECT_TRUE(result || std::ranges::any_of(edited_paths_,
+                                              [&](const std::string& path) {
+                                                return result.error().message.find(path + " has changed") !=
+                                                       std::string::npos;
+                                              }))
+        << result.error().message << trace_;
     if (!result) note_step("failed commit", result.error().message);
     for (ModelComponent& component : components_) {
       if (component.staged && !result) fetch_version(component, ModelVersion(*component.staged));
@@ -162,10 +172,13 @@ class ComponentModelTest : public TreeFixture {
     if (!component.installed) return;
     const std::string name = component.installed->manifest->name;
     commit_versions();
-    const std::string installed_name = component.installed->has_statement ? "starfall/" + component.label : name;
+    const std::string installed_name =
+        component.installed->has_statement ? "starfall/" + component.label : name;
     note_step("uninstall", installed_name);
     if (random_.sample_below(2) == 0) {
-      run_killed_operation([&](const auto& /*is_killed*/) { std::ignore = uninstall_version(disk, kOutputPath, installed_name); });
+      run_killed_operation([&](const auto& /*is_killed*/) {
+        std::ignore = uninstall_version(disk, kOutputPath, installed_name);
+      });
       if (read_snapshot(disk).contains(component.label + ".version")) return;
     } else {
       const auto result = uninstall_version(disk, kOutputPath, installed_name);
@@ -218,7 +231,8 @@ class ComponentModelTest : public TreeFixture {
     const std::string bytes = fmt::format("{}{}", kPlayerPrefix, trace_.size());
     const Snapshot& files = component.installed->files;
     std::string path = std::next(files.begin(), random_.sample_below(files.size()))->first;
-    if (path.ends_with(".version") || path.starts_with("contested") || random_.sample_below(2) == 0) path += fmt::format(".{}.sav", trace_.size());
+    if (path.ends_with(".version") || path.starts_with("contested") || random_.sample_below(2) == 0)
+      path += fmt::format(".{}.sav", trace_.size());
     note_step("player file", path);
     player_files_.erase(read_snapshot(disk)[path].bytes);
     write_snapshot(disk, {{path, {EntryType::kFile, bytes}}});
@@ -228,9 +242,11 @@ class ComponentModelTest : public TreeFixture {
 
   [[nodiscard]] Snapshot list_expected_files() const {
     Snapshot expected;
-    // The components are in ascending order of their priorities and labels, except for one without statements.
+    // The components are in ascending order of their priorities and labels, except for one without
+    // statements.
     for (const ModelComponent& component : components_) {
-      for (const auto& [path, entry] : component.installed.value_or(ModelVersion()).files) expected[path] = entry;
+      for (const auto& [path, entry] : component.installed.value_or(ModelVersion()).files)
+        expected[path] = entry;
     }
     return expected;
   }
@@ -250,11 +266,14 @@ class ComponentModelTest : public TreeFixture {
              path.starts_with(kReservedPathPrefix);
     });
     EXPECT_THAT(lost_files, testing::IsEmpty()) << trace_;
-    const Snapshot overridden = read_snapshot(disk, std::filesystem::path(kOutputPath) / kOverriddenDirectoryName);
+    const Snapshot overridden =
+        read_snapshot(disk, std::filesystem::path(kOutputPath) / kOverriddenDirectoryName);
     step_counts["with overridden files"] += overridden.size() > 1 ? 1 : 0;
     for (const auto& [path, entry] : expected)
-      EXPECT_TRUE(actual.contains(path) && actual.at(path) == entry) << "missing or wrong: " << path << trace_;
-    for (const auto& [path, entry] : actual) EXPECT_TRUE(expected.contains(path)) << "stale: " << path << trace_;
+      EXPECT_TRUE(actual.contains(path) && actual.at(path) == entry)
+          << "missing or wrong: " << path << trace_;
+    for (const auto& [path, entry] : actual)
+      EXPECT_TRUE(expected.contains(path)) << "stale: " << path << trace_;
   }
 
   Random random_{0};
@@ -266,7 +285,8 @@ class ComponentModelTest : public TreeFixture {
 
 TEST_F(ComponentModelTest, OnlyTheFilesOfReplacedVersionsAreDeleted) {
   const char* seed_count = std::getenv("RANKCAST_COMPONENT_SEED_COUNT");
-  for (uint64_t seed = 0; seed < (seed_count != nullptr ? std::stoull(seed_count) : 40) && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < (seed_count != nullptr ? std::stoull(seed_count) : 40) && !HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     run_sequence(seed);
   }

@@ -1,6 +1,6 @@
 // Interrupts an installation at each operation that changes the disk.
 #include "tests/update/tree_fixture.hpp"
-#include "update/commit_log.hpp"
+#include "update/commit/commit_log.hpp"
 
 namespace rankcast {
 namespace {
@@ -32,7 +32,8 @@ class TreeCrashTest : public TreeFixture, public testing::WithParamInterface<Int
   void check_interruptions(const Snapshot& initial, const Snapshot& target, const Snapshot& final) {
     // The initial tree has no record, so the update adopts it first.
     const auto publish_game = [this](const Snapshot& tree, const std::vector<Version>& bases = {}) {
-      return publish_tree(tree, bases, {}, tree.size() > 1 ? ComponentArguments{"starfall", "game"} : ComponentArguments());
+      return publish_tree(tree, bases, {},
+                          tree.size() > 1 ? ComponentArguments{"starfall", "game"} : ComponentArguments());
     };
     std::vector<Version> bases;
     if (!initial.empty()) bases.push_back(publish_game(initial));

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
-#include "update/staging_removal.hpp"
+#include "update/commit/staging_removal.hpp"
 
 namespace rankcast {
 namespace {

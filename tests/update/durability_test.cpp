@@ -3,11 +3,11 @@
 
 #include "testbed/disk/restricted_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
-#include "update/output.hpp"
-#include "update/recovery.hpp"
-#include "update/staged_commit.hpp"
-#include "update/staging_removal.hpp"
-#include "update/verifying_output.hpp"
+#include "update/commit/recovery.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/commit/staging_removal.hpp"
+#include "update/outputs/output.hpp"
+#include "update/outputs/verifying_output.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,6 +1,6 @@
 // Repairs the links in an output whose commit of state format 1 was interrupted.
 #include "tests/update/tree_fixture.hpp"
-#include "update/state_directory.hpp"
+#include "update/state/state_directory.hpp"
 
 namespace rankcast {
 namespace {
@@ -49,7 +49,8 @@ TEST_F(Format1LeftoversTest, LinkToAListedPathIsReplaced) {
 TEST_F(Format1LeftoversTest, LinkAtADroppedDirectoryIsRemoved) {
   interrupt_commit({{"audio/1", data}}, {"audio", "data", "data/1", "game", "audio/1"}, "audio", "data");
   const Snapshot new_tree = make_directory_snapshot({{"data/1", data}, {"game", data}});
-  expect_installation(publish_tree(new_tree, {old_version}, {}, {"starfall", "game", {old_version->name}}), new_tree);
+  expect_installation(publish_tree(new_tree, {old_version}, {}, {"starfall", "game", {old_version->name}}),
+                      new_tree);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "update/frame_fetcher.hpp"
+#include "update/reader/frame_fetcher.hpp"
 
 #include "coding/generation.hpp"
 #include "tests/update/tree_fixture.hpp"

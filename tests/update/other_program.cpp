@@ -1,6 +1,6 @@
 #include "tests/update/other_program.hpp"
 
-#include "update/commit_log.hpp"
+#include "update/commit/commit_log.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,6 +1,6 @@
 // Resumes the download of a directory after the fetch of another product or version.
 #include "tests/update/tree_fixture.hpp"
-#include "update/staging_removal.hpp"
+#include "update/commit/staging_removal.hpp"
 
 namespace rankcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "update/preload_file.hpp"
+#include "update/preload/preload_file.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "tests/update/other_program.hpp"
-#include "update/output.hpp"
-#include "update/recovery.hpp"
-#include "update/staged_commit.hpp"
-#include "update/verifying_output.hpp"
+#include "update/commit/recovery.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/outputs/output.hpp"
+#include "update/outputs/verifying_output.hpp"
 
 namespace rankcast {
 namespace {

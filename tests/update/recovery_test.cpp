@@ -1,12 +1,12 @@
 // Interrupts one update at each call of the file system, and recovers it without the network.
-#include "update/recovery.hpp"
+#include "update/commit/recovery.hpp"
 
 #include <utility>
 
 #include "testbed/disk/restricted_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
-#include "update/output.hpp"
-#include "update/staged_commit.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/outputs/output.hpp"
 
 namespace rankcast {
 namespace {

@@ -4,9 +4,9 @@
 #include "packer/rollback_packer.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
 #include "tree/waypoint.hpp"
-#include "update/output.hpp"
-#include "update/preload_output.hpp"
-#include "update/version_records.hpp"
+#include "update/outputs/output.hpp"
+#include "update/outputs/preload_output.hpp"
+#include "update/state/version_records.hpp"
 
 namespace rankcast {
 namespace {
@@ -159,6 +159,7 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
     std::vector<VersionDescription> descriptions;
     std::ranges::transform(base_versions, std::back_inserter(descriptions), &BaseVersion::describe_version);
     std::vector<VersionDescription> adopted_versions;
+    adopted_versions.reserve(component.adopted_names.size());
     for (const std::string& name : component.adopted_names)
       adopted_versions.push_back(fetch_base(share_manifest(contents.records.at(name))).describe_version());
     options.statement = make_component_statement(component, descriptions, adopted_versions).value();
@@ -176,9 +177,11 @@ TreeFixture::Version TreeFixture::publish_tree(const Snapshot& snapshot, const s
   Version version = publish_content(publisher_disk.read_file("/content").value(), ContentFormat::kTree, key);
   if (!component.is_stated() || bases.empty()) return version;
   std::vector<Waypoint> waypoints;
+  waypoints.reserve(base_versions.size());
   for (const BaseVersion& base : base_versions)
     waypoints.push_back({base.get_pack(), base.footer.index_frame, identify_version(base.index)});
-  const Version record = publish_content(encode_frame(encode_waypoints(waypoints), 1, {}), ContentFormat::kFile);
+  const Version record =
+      publish_content(encode_frame(encode_waypoints(waypoints), 1, {}), ContentFormat::kFile);
   contents.records[locate_bases_record({version}).name] = contents.records.at(record->name);
   return version;
 }

@@ -2,7 +2,7 @@
 
 #include "io/posix_file_system.hpp"
 #include "tests/update/tree_fixture.hpp"
-#include "update/output.hpp"
+#include "update/outputs/output.hpp"
 
 namespace rankcast {
 namespace {

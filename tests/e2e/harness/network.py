@@ -136,7 +136,7 @@ class Network(contextlib.ExitStack):
         return Content(name or f"/test/{path.name}", path)
 
     def start_publish(self, content, *arguments, origins=None, keys=None, namespace=None, component="game"):
-        """A directory gets the statement of `component`, unless that is None or the program is an earlier one."""
+        """A directory gets the statement of `component`, unless that is None or an earlier release runs."""
         keys = keys or self.keys
         origin_arguments = repeat_option("--origin", origins or self.origins)
         if component and os.path.isdir(content.path) and self.programs["publisher"] == RANKCAST:

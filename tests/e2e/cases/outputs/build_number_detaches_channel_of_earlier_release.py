@@ -9,9 +9,11 @@ Expected: each update exits 0, and leaves only its own files. CONTROL=1 names th
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, get_release_binary, read_tree
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 trees = TreeNetwork()
+set_components(dict.fromkeys(("100", "120", "140", "160"), "game"))
 current_binary = trees.network.binary
 labels = [f"1.{index}{'.' if IS_CONTROL else '/'}{100 + 20 * index}" for index in range(4)]
 files = {f"data/{index}.pak": generate_bytes(index) for index in range(8)}

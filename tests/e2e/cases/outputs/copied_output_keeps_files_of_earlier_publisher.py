@@ -37,5 +37,5 @@ require_success(trees.fetch_tree("1.0", "original"))
 shutil.copytree("original", "starfall")
 fetch = require_success(trees.fetch_tree("live", "starfall"))
 stale_paths = sorted(set(read_tree("starfall")) - set(expected_files))
-report_result(not stale_paths or "stay in starfall" in fetch.stderr,
+report_result(not stale_paths or "the other files of" in fetch.stderr,
               f"expected no stale file or a warning after exit 0, got {stale_paths}")

@@ -26,5 +26,5 @@ trees.network.binary = new_binary
 write_tree("starfall", make_game("old"))
 fetch = require_success(trees.fetch_tree(label, "starfall"))
 stale_paths = sorted(set(read_tree("starfall")) - set(make_game("new")))
-report_result(not stale_paths or "stay in starfall" in fetch.stderr,
+report_result(not stale_paths or "the other files of" in fetch.stderr,
               f"expected no stale file or a warning after exit 0, got {stale_paths}")

@@ -7,9 +7,11 @@ on. The script reads the earlier program's path from RANKCAST_968C958.
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, get_release_binary, read_tree
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 trees = TreeNetwork()
+set_components(dict.fromkeys(("100", "120", "140")))
 current_binary, earlier_binary = trees.network.binary, get_release_binary("RANKCAST_968C958")
 for index, binary in enumerate((earlier_binary, earlier_binary, current_binary)):
     label = f"1.{index}{'.' if IS_CONTROL else '/'}{100 + 20 * index}"

@@ -9,9 +9,11 @@ from pathlib import Path
 
 from harness import report_result, require_success
 from operations import IS_CONTROL, get_release_binary
+from statements import set_components
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 trees = TreeNetwork()
+set_components({"moon-alpha": "moon", "moon-beta": "moon"})
 labels = ("moon/1", "moon/2") if IS_CONTROL else ("moon-alpha", "moon-beta")
 trees.publish_tree("1.0", {"game": Executable(generate_bytes(1)), "world.pak": generate_bytes(2)})
 for label in labels:

@@ -28,4 +28,4 @@ for product in ("game", "pack") * 3:
     displaced_paths += fetch.result["displaced"]
 displaced_bytes = sum(Path(path).stat().st_size for path in displaced_paths)
 report_result(not displaced_paths,
-              f"expected no displaced file in 3 launches, got {len(displaced_paths)} with {displaced_bytes} bytes")
+              f"expected no displaced file, got {len(displaced_paths)} with {displaced_bytes} bytes")

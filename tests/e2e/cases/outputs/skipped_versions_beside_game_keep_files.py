@@ -32,5 +32,5 @@ trees.network.binary = new_binary
 for label in ("moon/1", "moon/4") if IS_CONTROL else ("game", "moon/1", "moon/4"):
     fetch = require_success(trees.fetch_tree(label, "starfall"))
 stale_paths = sorted(set(read_tree("starfall")) - set(expected_files))
-report_result(not stale_paths or "stay in starfall" in fetch.stderr,
+report_result(not stale_paths or "the other files of" in fetch.stderr,
               f"expected no stale file or a warning after exit 0, got {stale_paths}")

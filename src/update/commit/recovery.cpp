@@ -1,0 +1,31 @@
+#include "update/commit/recovery.hpp"
+
+namespace rankcast {
+
+Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const auto phase = CommitLog(file_system, StateDirectory::find_path(file_system, output_path)).find_phase();
+  // A player can have access to the output only. The marker then shows whether it is whole.
+  if (!phase && phase.error().file_cause == FileErrorCause::kAccessDenied &&
+      file_system.get_link_status(output_path / kUpdateMarkerName) == std::nullopt)
+    return RecoveryReport();
+  RANKCAST_RETURN_IF_ERROR(phase);
+  if (*phase <= CommitPhase::kStaged && !has_unfinished_commit(file_system, output_path))
+    return RecoveryReport();
+  const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state);
+  StagingLocations locations(*state);
+  Result<RecoveryAction> action = recover_directory(*state, locations);
+  // On a full disk, only the record of the whole version is missing. The log stays for the next recovery.
+  if (!action &&
+      CommitLog(file_system, state->get_path()).find_phase().value_or(std::nullopt) ==
+          CommitPhase::kCommitted &&
+      !file_system.get_status(state->get_provisional_root()).value_or(FileStatus()) &&
+      !file_system.get_link_status(output_path / kUpdateMarkerName).value_or(FileStatus())) {
+    action = RecoveryAction::kCompleted;
+  }
+  state->remove_if_empty();
+  RANKCAST_RETURN_IF_ERROR(action);
+  return RecoveryReport{*action, locations.get_displaced_paths()};
+}
+
+}  // namespace rankcast

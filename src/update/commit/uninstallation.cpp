@@ -1,0 +1,77 @@
+#include "update/commit/uninstallation.hpp"
+
+#include <fmt/ranges.h>
+
+#include "update/commit/directory_commit.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/commit/staging_planner.hpp"
+#include "update/commit/version_commit.hpp"
+#include "update/plan/change_planner.hpp"
+
+namespace rankcast {
+namespace {
+
+Result<Provenance> find_installed_version(FileSystem& file_system, const std::filesystem::path& output_path,
+                                          const std::string& name) {
+  const auto records = read_version_records(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(records);
+  std::vector<std::string> names;
+  for (const VersionRecord& record : *records) {
+    names.push_back(get_installed_name(record.provenance));
+    if (!name.empty() && (name == names.back() || name == record.provenance.version_name))
+      return record.provenance;
+  }
+  return make_error(ErrorCode::kNotFound, "{} is not installed in {}, which has {}", name,
+                    output_path.string(),
+                    names.empty() ? "no component" : fmt::format("{}", fmt::join(names, ", ")));
+}
+
+/// An uninstall is the update to a version without entries.
+Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& locations,
+                               const std::string& name) {
+  FileSystem& file_system = state.get_file_system();
+  const std::filesystem::path& output_path = state.get_output_path();
+  RANKCAST_RETURN_IF_ERROR(recover_directory(state, locations));
+  const Result<Provenance> provenance = find_installed_version(file_system, output_path, name);
+  RANKCAST_RETURN_IF_ERROR(provenance);
+  const TreeIndex index;
+  const auto installed = read_installed_versions(file_system, output_path, *provenance, index);
+  RANKCAST_RETURN_IF_ERROR(installed);
+  RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(file_system, output_path, *installed));
+  const Result<LocalRoot> root = find_local_root(file_system, output_path, *installed, index);
+  RANKCAST_RETURN_IF_ERROR(root);
+  CommitPlan plan{.name = name,
+                  .provenance = *provenance,
+                  .root = *root,
+                  .is_uninstall = true,
+                  .has_other_versions = true};
+  LocalTree local(file_system, *root, index);
+  RANKCAST_RETURN_IF_ERROR(plan_changes(file_system, local, *installed, plan));
+  RANKCAST_RETURN_IF_ERROR(choose_locations(
+      *file_system.confine_changes(output_path, root->relocated_directories), locations, index.files, plan));
+  RANKCAST_RETURN_IF_ERROR(select_staged_version(state, *provenance));
+  RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
+  RANKCAST_RETURN_IF_ERROR(remove_unused_staged_source(state));
+  return commit_version(state, locations, index, PlanAge::kCurrent, plan);
+}
+
+}  // namespace
+
+std::string get_installed_name(const Provenance& provenance) {
+  return provenance.statement ? provenance.statement->get_name() : provenance.get_display_name();
+}
+
+Result<std::vector<std::string>> uninstall_version(FileSystem& file_system,
+                                                   const std::filesystem::path& output_path,
+                                                   const std::string& name) {
+  if (!file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus()).is_directory)
+    return make_error(ErrorCode::kNotFound, "{} is not a directory", output_path.string());
+  const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state);
+  StagingLocations locations(*state);
+  const Result<> result = commit_uninstallation(*state, locations, name);
+  state->remove_if_empty();
+  return result.map([&] { return locations.get_displaced_paths(); });
+}
+
+}  // namespace rankcast

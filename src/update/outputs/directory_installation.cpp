@@ -1,0 +1,493 @@
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "update/commit/directory_commit.hpp"
+#include "update/commit/partial_downloads.hpp"
+#include "update/commit/staged_commit.hpp"
+#include "update/commit/staging_planner.hpp"
+#include "update/commit/version_commit.hpp"
+#include "update/outputs/installation.hpp"
+#include "update/plan/change_planner.hpp"
+#include "update/plan/format1_leftovers.hpp"
+#include "update/preload/preload_set.hpp"
+
+namespace rankcast {
+namespace {
+
+class DirectoryInstallation final : public Installation {
+ public:
+  DirectoryInstallation(FileSystem& file_system, std::filesystem::path output_path, bool defers_commit)
+      : file_system_(&file_system),
+        output_path_(std::move(output_path)),
+        defers_commit_(defers_commit),
+        was_link_(is_output_link()) {}
+
+  void set_provenance(const Provenance& provenance) override { provenance_ = provenance; }
+
+  Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
+    index_ = &index;
+    RANKCAST_RETURN_IF_ERROR(has_output());
+    RANKCAST_RETURN_IF_ERROR(open_state());
+    if (has_failed_sync_) RANKCAST_RETURN_IF_ERROR(remove_own_entries());
+    // The previous owner of the lock, or the recovery, can have created the output.
+    const Result<bool> exists = has_output();
+    RANKCAST_RETURN_IF_ERROR(exists);
+    const std::filesystem::path provisional_root = state_->get_provisional_root();
+    RANKCAST_RETURN_IF_ERROR(remove_recursively(*file_system_, provisional_root));
+    if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_version_records(*state_));
+    const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
+    RANKCAST_RETURN_IF_ERROR(marker);
+    auto installed = read_installed_versions(*file_system_, output_path_, provenance_, index);
+    RANKCAST_RETURN_IF_ERROR(installed);
+    installed_ = std::move(*installed);
+    RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(*file_system_, output_path_, installed_));
+    if (*exists)
+      installed_.provenance.mount_points = list_mount_points(*file_system_, output_path_, index.files);
+    if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_versions(*state_, installed_, index));
+    auto root = *exists ? find_local_root(*file_system_, output_path_, installed_, index)
+                        : LocalRoot{provisional_root};
+    RANKCAST_RETURN_IF_ERROR(root);
+    confined_file_system_ = file_system_->confine_changes(output_path_, root->relocated_directories);
+    plan_ = {.name = name,
+             .provenance = installed_.provenance,
+             .is_first_installation = !*exists,
+             .has_mixed_versions = marker->has_value(),
+             .root = *root,
+             .has_other_versions = !installed_.others.empty()};
+    RANKCAST_RETURN_IF_ERROR(check_staged_component());
+    return root;
+  }
+
+  [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {
+    return provenance_.statement && !provenance_.statement->predecessors.empty() &&
+           installed_.replaced.empty() && !plan_.has_mixed_versions && has_unrecorded_files(local);
+  }
+
+  Result<> adopt_version(const std::string& name, const TreeIndex& index) override {
+    Provenance provenance = make_provenance(name, {}, provenance_.statement, index.files);
+    provenance.statement->predecessors.clear();
+    installed_.replaced.push_back({provenance, index.files});
+    return write_version_record(*state_, provenance, &index);
+  }
+
+  Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
+    const FileTable& files = index_->files;
+    local.detect_fixed_modes();
+    if (defers_commit_ && !installed_.others.empty()) invalidate_borrowed_files(local);
+    RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, installed_, *index_, plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, installed_, plan_));
+    std::vector<PartialDownload> own_downloads = take_own_downloads();
+    kept_version_name_ = find_kept_version(local);
+    installed_ = {};
+    RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
+    RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));
+    for (const PartialDownload& download : std::exchange(own_downloads, {})) {
+      rename_partial_files(*confined_file_system_, *locations_, download, plan_, files, list_kept_names());
+      std::ignore = file_system_->remove_file(download.record_path);
+    }
+    RANKCAST_RETURN_IF_ERROR(make_room_beside_partial_downloads());
+    RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
+    auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
+    RANKCAST_RETURN_IF_ERROR(staged_ranges);
+    SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *staged_ranges);
+    if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
+      // With this cause, the caller erases the preload.
+      if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
+      if (!staged_ranges->empty()) record_partial_download(*state_, plan_, files);
+      return tl::unexpected(result.error());
+    }
+    record_partial_download(*state_, plan_, files);
+    RANKCAST_RETURN_IF_ERROR(allocate_staged_files(*confined_file_system_, *locations_, files, plan_));
+    return staged_ranges;
+  }
+
+  Result<std::shared_ptr<File>> open_staged_file(const TreeEntry& entry) override {
+    return confined_file_system_->open_replacement_file(get_staged_path(entry), OpenMode::kReadWriteOrCreate,
+                                                        {});
+  }
+
+  [[nodiscard]] std::filesystem::path get_spool_path() const override {
+    return state_->get_path() / kSpoolFileName;
+  }
+
+  Result<> sync_partial_files(std::span<const TreeEntry* const> entries) override {
+    std::vector<const TreeEntry*> files(entries.begin(), entries.end());
+    // seal_staged_files() reports a removed file.
+    std::erase_if(files, [this](const TreeEntry* entry) {
+      return !file_system_->get_link_status(get_staged_path(*entry)).value_or(FileStatus());
+    });
+    // The download continues, because the next fetch then needs only the pieces that the disk lacks.
+    if (Result<> result = sync_files(files);
+        !result && result.error().file_cause != FileErrorCause::kTransient)
+      partial_sync_result_ = std::move(result);
+    return {};
+  }
+
+  Result<> seal_staged_files() override {
+    for (const TreeEntry& entry : index_->files.get_entries()) {
+      if (entry.type == EntryType::kLink && is_staged(entry))
+        RANKCAST_RETURN_IF_ERROR(
+            confined_file_system_->create_link(get_staged_path(entry), entry.link_target));
+    }
+    for (const TreeEntry* entry : list_staged_files()) {
+      EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(*entry)];
+      const std::filesystem::path path = get_staged_path(*entry);
+      auto status = file_system_->get_link_status(path);
+      if (status && *status && !entry_plan.has_fixed_mode && get_entry_type(**status) != entry->type) {
+        RANKCAST_RETURN_IF_ERROR(open_staged_file(*entry).and_then(
+            [&](const auto& file) { return file->set_executable(entry->type == EntryType::kExecutable); }));
+        status = file_system_->get_link_status(path);
+      }
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status)
+        return make_error(ErrorCode::kIo, "the staged copy of {} has been removed", entry->get_path());
+      entry_plan.verified_times =
+          get_stable_times(*file_system_, **status, TimeComparison::kModificationTime);
+    }
+    return {};
+  }
+
+  Result<> sync_staged_files() override {
+    const std::vector<const TreeEntry*> files = list_staged_files();
+    if (Result<> result = sync_files(files); !result) {
+      has_failed_sync_ = result.error().file_cause != FileErrorCause::kTransient;
+      return result;
+    }
+    // No descriptor has been open since the first write, so another process can have received a write error.
+    for (const TreeEntry* entry : files)
+      RANKCAST_RETURN_IF_ERROR(
+          open_staged_file(*entry).map([](const auto& file) { file->evict_cached_pages(); }));
+    return std::exchange(partial_sync_result_, {});
+  }
+
+  Result<> commit_update(const LocalTree& /*local*/) override {
+    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(commit_version(*state_, *locations_, *index_, PlanAge::kCurrent, plan_));
+    warn_about_kept_version();
+    return {};
+  }
+
+  Result<> defer_update(const TreeIndex& index, const SourceRecorder& record_source) override {
+    if (!deferred_names_.empty()) {
+      const PathList old_names = deferred_names_;
+      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+      RANKCAST_RETURN_IF_ERROR(
+          locations_->remove_unused_entries([&](const StagingLocation& /*location*/, std::string_view name) {
+            return !old_names.contains(name);
+          }));
+    }
+    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(record_source());
+    remove_partial_download(*state_, plan_);  // The log now lists its files.
+    warn_about_kept_version();
+    return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
+  }
+
+  [[nodiscard]] std::vector<std::string> get_displaced_paths() const override {
+    return locations_ ? locations_->get_displaced_paths() : std::vector<std::string>();
+  }
+
+  void remove_staged_data() override {
+    if (is_idle() || deferred_commit_) std::ignore = remove_own_entries();
+  }
+
+  void remove_empty_staging() override {
+    if (has_failed_sync_) remove_staged_data();
+    if (!is_idle()) return;
+    bool has_data = false;
+    const Result<> result =
+        locations_->remove_unused_entries([&](const StagingLocation& location, std::string_view name) {
+          const auto status = file_system_->get_link_status(location.get_path(name));
+          const bool is_empty =
+              status && *status && (!(*status)->is_regular_file || (*status)->size_bytes == 0);
+          has_data |= !is_empty;
+          return !is_empty;
+        });
+    if (result && !has_data && !has_spool()) {
+      remove_partial_downloads(*state_);
+      remove_staged_data();
+    }
+    state_->remove_if_empty();
+  }
+
+ private:
+  [[nodiscard]] bool is_output_link() const {
+    return file_system_->get_link_status(output_path_)
+        .value_or(std::nullopt)
+        .value_or(FileStatus())
+        .is_symbolic_link;
+  }
+
+  [[nodiscard]] Result<bool> has_output() const {
+    // Other commands resolve the link, and so use the lock and the records beside its target.
+    if (!was_link_ && is_output_link())
+      return make_error(ErrorCode::kIo, "cannot write {}: it has become a link during the fetch",
+                        output_path_.string());
+    const auto status = file_system_->get_status(output_path_);
+    RANKCAST_RETURN_IF_ERROR(status);
+    RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
+    if (!*status || (*status)->is_directory) return status->has_value();
+    return make_error(ErrorCode::kIo, "cannot write {}: the release is a directory, but the output is not",
+                      output_path_.string());
+  }
+
+  /// Locks the state directory, and leaves it without a commit log other than that of `deferred_commit_`.
+  Result<> open_state() {
+    if (!state_) {
+      auto state = StateDirectory::open(*file_system_, output_path_);
+      RANKCAST_RETURN_IF_ERROR(state);
+      locations_.emplace(state_.emplace(std::move(*state)));
+    }
+    if (const auto action = recover_directory(*state_, *locations_); !action) {
+      if (action.error().code != ErrorCode::kConflict) return tl::unexpected(action.error());
+      // From here on, only the marker shows that the output is not whole.
+      RANKCAST_RETURN_IF_ERROR(create_update_marker(*file_system_, output_path_));
+      const CommitPhase phase = CommitLog(*file_system_, state_->get_path())
+                                    .find_phase()
+                                    .value_or(std::nullopt)
+                                    .value_or(CommitPhase::kStaged);
+      if (const auto commit =
+              read_stored_commit(*state_, std::max(phase, CommitPhase::kRestoring)).value_or(std::nullopt)) {
+        RANKCAST_RETURN_IF_ERROR(write_mixed_version(
+            *state_, commit->plan.provenance, phase == CommitPhase::kInstalling ? &commit->index : nullptr));
+        remove_published_backups(*file_system_, *locations_, commit->plan);
+      }
+    }
+    if (CommitLog(*file_system_, state_->get_path()).find_phase().value_or(std::nullopt) >
+        CommitPhase::kStaged)
+      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    RANKCAST_RETURN_IF_ERROR(select_staged_version(*state_, provenance_));
+    auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
+    RANKCAST_RETURN_IF_ERROR(commit);
+    if (!*commit || is_staged_source_withdrawn(*file_system_, state_->get_path()))
+      return drop_staged_version();
+    deferred_commit_ = std::move(*commit);
+    deferred_names_ = list_staged_entry_names(deferred_commit_->index.files, deferred_commit_->plan);
+    return {};
+  }
+
+  /// Its files remain for the next sweep.
+  Result<> drop_staged_version() {
+    RANKCAST_RETURN_IF_ERROR(CommitLog(*file_system_, state_->get_path()).remove_plan());
+    deferred_commit_.reset();
+    deferred_names_.clear();
+    return remove_unused_staged_source(*state_);
+  }
+
+  /// A staged version without a statement is not parked, and only one that supersedes it may replace it.
+  Result<> check_staged_component() {
+    // The name has been published again, so the staged build is withdrawn.
+    if (deferred_commit_ && deferred_commit_->plan.name == plan_.name &&
+        !std::ranges::equal(deferred_commit_->index.files.get_piece_hashes(),
+                            index_->files.get_piece_hashes()))
+      return drop_staged_version();
+    if (!defers_commit_ || !deferred_commit_) return {};
+    const CommitPlan& plan = deferred_commit_->plan;
+    if (!plan.has_changes()) return {};
+    if (supersedes_pending_version(plan_.provenance, plan.provenance)) return {};
+    return make_error(
+        ErrorCode::kIo,
+        "{} is staged for {}, and nothing states that {} replaces it; commit or discard it first", plan.name,
+        output_path_.string(), plan_.name);
+  }
+
+  /// A file can be staged in an ancestor of its `path`, which it must not keep from being removed.
+  [[nodiscard]] bool is_under_removal(std::string_view path) const {
+    while (!(path = get_parent_path(path)).empty()) {
+      if (std::ranges::binary_search(plan_.removals, path, std::greater(), &Removal::path)) return true;
+    }
+    return false;
+  }
+
+  /// Returns the partial downloads of this component, and sets `other_download_names_`.
+  std::vector<PartialDownload> take_own_downloads() {
+    std::vector<PartialDownload> downloads = read_partial_downloads(*state_);
+    other_download_names_.clear();
+    std::erase_if(downloads, [this](const PartialDownload& download) {
+      if (supersedes_pending_version(plan_.provenance, download.provenance)) return false;
+      for (const auto& [path, name] : download.files) {
+        if (!is_under_removal(path)) other_download_names_.insert(name);
+      }
+      return true;
+    });
+    if (other_download_names_.empty()) return downloads;
+    for (const std::string& name : list_staged_entry_names(index_->files, plan_))
+      other_download_names_.erase(name);
+    return downloads;
+  }
+
+  /// Returns the staged names that this fetch neither uses nor removes.
+  [[nodiscard]] PathList list_kept_names() const {
+    PathList names = deferred_names_;
+    names.insert(other_download_names_.begin(), other_download_names_.end());
+    return names;
+  }
+
+  [[nodiscard]] bool has_spool() const {
+    return file_system_->get_link_status(get_spool_path()).value_or(std::nullopt).has_value();
+  }
+
+  /// The downloads of other components stay unless this one needs their space, and then so does the spool.
+  Result<> make_room_beside_partial_downloads() {
+    const auto has_space = [this] {
+      return find_staged_ranges(*file_system_, *locations_, index_->files, plan_, list_kept_names())
+          .map([this](const std::vector<LocalRange>& ranges) {
+            SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, ranges);
+            return check_volume_space(*file_system_, space.get_volumes()).has_value();
+          });
+    };
+    if (!other_download_names_.empty() && has_space() == false) {
+      other_download_names_.clear();
+      remove_partial_downloads(*state_);
+    }
+    return has_spool() && has_space() == false ? file_system_->remove_file(get_spool_path()) : Result<>();
+  }
+
+  /// A staged version stays until this one is complete, unless this one needs its files or their space.
+  Result<> make_room_beside_staged_version() {
+    if (!deferred_commit_) return {};
+    const FileTable& files = index_->files;
+    const auto resumable_ranges =
+        find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
+    RANKCAST_RETURN_IF_ERROR(resumable_ranges);
+    SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *resumable_ranges);
+    const bool shares_files =
+        std::ranges::any_of(list_staged_entry_names(files, plan_),
+                            [this](const std::string& name) { return deferred_names_.contains(name); });
+    if (!shares_files && check_volume_space(*file_system_, space.get_volumes())) return {};
+    const auto& [plan, index] = *deferred_commit_;
+    for (const TreeEntry& entry : index.files.get_entries()) {
+      const EntryPlan& entry_plan = plan.entries[index.files.get_entry_index(entry)];
+      if (entry_plan.action == EntryAction::kInstall)
+        space.subtract_file(locations_->get_location(plan, entry_plan.location_index).directory,
+                            entry.range.size_bytes);
+    }
+    RANKCAST_RETURN_IF_ERROR(check_space_without_preload(space));
+    return drop_staged_version();
+  }
+
+  /// The caller erases the preload if the update fits only without it.
+  Result<> check_space_without_preload(SpaceCounter& space) {
+    PreloadSet preloads(*file_system_, output_path_);
+    preloads.open_existing_stores();
+    space.subtract_file(state_->get_path(), preloads.count_stored_bytes());
+    return check_volume_space(*file_system_, space.get_volumes());
+  }
+
+  Result<> remove_own_entries() {
+    return remove_plan_entries(*state_, *locations_, plan_, deferred_commit_ ? &deferred_names_ : nullptr);
+  }
+
+  /// A staged version gets its own copy of each file that only another component has, because that one can
+  /// change before the commit.
+  void invalidate_borrowed_files(LocalTree& local) const {
+    const FileTable& files = index_->files;
+    for (const TreeEntry& entry : files.get_entries()) {
+      const size_t index = files.get_entry_index(entry);
+      if (entry.type == EntryType::kDirectory || !local.get_entry(index).has_same_content) continue;
+      const std::string path = entry.get_path();
+      const auto has_file = [&](const VersionRecord& record) {
+        return lists_content(record, path, get_listed_content(files, entry));
+      };
+      if (is_path_listed(installed_.others, path) && std::ranges::none_of(installed_.replaced, has_file))
+        local.invalidate_entry(index);
+    }
+  }
+
+  /// Returns whether a file that no record lists is in the version's way, or at a path that it has retired.
+  [[nodiscard]] bool has_unrecorded_files(const LocalTree& local) const {
+    for (size_t path_index = 0; path_index < index_->get_path_count(); ++path_index) {
+      const LocalEntry& entry = local.get_entry(path_index);
+      const bool is_retired = path_index >= index_->files.get_entries().size();
+      if (is_file_type(entry.type) && entry.has_same_content == is_retired &&
+          !is_path_listed(installed_.others, index_->get_path_entry(path_index).get_path()))
+        return true;
+    }
+    return false;
+  }
+
+  /// Returns the name of an installed version that can be of the same component, although nothing states it.
+  /// The name is empty if it is unknown.
+  [[nodiscard]] std::optional<std::string> find_kept_version(const LocalTree& local) const {
+    if (!installed_.replaced.empty()) return std::nullopt;
+    for (const VersionRecord& record : installed_.others) {
+      if (!provenance_.statement || !record.provenance.statement) return record.provenance.get_display_name();
+    }
+    return has_unrecorded_files(local) ? std::optional("") : std::nullopt;
+  }
+
+  void warn_about_kept_version() const {
+    if (!kept_version_name_) return;
+    log_message(
+        LogLevel::kWarning,
+        "the other files of {} stay in {}, because nothing states that {} replaces it; its publisher can "
+        "state that with --component and --adopt",
+        kept_version_name_->empty() ? "an earlier installation" : *kept_version_name_, output_path_.string(),
+        plan_.name);
+  }
+
+  Result<> sync_files(std::span<const TreeEntry* const> files) {
+    const size_t location_count = plan_.staging_directories.size() + 1;
+    return file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
+      // The entry of the staging directory must be durable before that of the log.
+      if (index == files.size() + location_count) return state_->get_path();
+      return index < files.size() ? get_staged_path(*files[index])
+                                  : locations_->get_location(plan_, index - files.size()).directory;
+    });
+  }
+
+  /// Returns whether this fetch has the lock, and no commit needs the temporary entries.
+  [[nodiscard]] bool is_idle() const {
+    return state_ &&
+           !CommitLog(*file_system_, state_->get_path()).find_phase().value_or(CommitPhase::kRemoving);
+  }
+
+  [[nodiscard]] bool is_staged(const TreeEntry& entry) const {
+    return plan_.entries[index_->files.get_entry_index(entry)].action == EntryAction::kInstall;
+  }
+
+  [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry) const {
+    const EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(entry)];
+    return locations_->get_staged_path(plan_, entry, entry_plan);
+  }
+
+  [[nodiscard]] std::vector<const TreeEntry*> list_staged_files() const {
+    std::vector<const TreeEntry*> entries;
+    for (const TreeEntry& entry : index_->files.get_entries()) {
+      if (is_file_type(entry.type) && is_staged(entry)) entries.push_back(&entry);
+    }
+    return entries;
+  }
+
+  FileSystem* file_system_;
+  std::shared_ptr<FileSystem> confined_file_system_;  ///< For the temporary entries in the output.
+  std::filesystem::path output_path_;
+  bool defers_commit_;
+  bool was_link_;
+  Provenance provenance_;
+  std::optional<StateDirectory> state_;
+  std::optional<StagingLocations> locations_;
+  const TreeIndex* index_ = nullptr;
+  InstalledVersions installed_;
+  CommitPlan plan_;
+  std::optional<std::string> kept_version_name_;  ///< See find_kept_version().
+
+  /// The version that an earlier fetch has staged, while its log exists, and the names of its files.
+  std::optional<StoredCommit> deferred_commit_;
+  PathList deferred_names_;
+  PathList other_download_names_;  ///< Of the files that unfinished fetches of other components have staged.
+
+  /// The page cache can then return bytes that are not on disk, which a resumed fetch would accept.
+  bool has_failed_sync_ = false;
+  Result<> partial_sync_result_;
+};
+
+}  // namespace
+
+std::unique_ptr<Installation> make_directory_installation(FileSystem& file_system,
+                                                          std::filesystem::path output_path,
+                                                          bool defers_commit) {
+  return std::make_unique<DirectoryInstallation>(file_system, std::move(output_path), defers_commit);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,56 @@
+// The records of an output, as the update to one version sees them. Every function blocks.
+#pragma once
+
+#include "update/scan/entry_content.hpp"
+#include "update/state/version_records.hpp"
+
+namespace rankcast {
+
+struct InstalledVersions {
+  Provenance provenance;  ///< Of the new version, with the names of `replaced`.
+  std::vector<VersionRecord> replaced;
+  std::vector<VersionRecord> others;
+
+  // The rest is empty unless the output has the update marker.
+
+  /// The interrupted updates of `replaced`, which can have added entries.
+  std::vector<VersionRecord> interrupted;
+  PathList interrupted_directories;  ///< Of all interrupted versions.
+  PathList format1_links;            ///< See find_format1_links().
+};
+
+/// Returns whether one of `records` lists `path`.
+bool is_path_listed(std::span<const VersionRecord> records, std::string_view path);
+
+bool lists_content(const VersionRecord& record, std::string_view path, const EntryContent& content);
+
+/// `provenance` and `index` are those of the new version. It needs no lock.
+Result<InstalledVersions> read_installed_versions(FileSystem& file_system,
+                                                  const std::filesystem::path& output_path,
+                                                  const Provenance& provenance, const TreeIndex& index);
+
+/// Returns `output_path` with the installed directories that are links now, and with the overridden files of
+/// `index`. A retired directory counts if `index` lists it again.
+Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
+                                  const InstalledVersions& installed, const TreeIndex& index);
+
+/// For a reader that does not lock the output. Without readable records, no link counts as a moved directory.
+LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
+                          const Provenance& provenance, const TreeIndex& index);
+
+/// Returns the directories of `files` that are mount points.
+std::vector<std::string> list_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
+                                           const FileTable& files);
+
+/// Fails if a recorded mount point of a replaced version is now an empty directory of its parent's volume.
+/// Its disk would later bring the old files back.
+Result<> check_recorded_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
+                                     const InstalledVersions& installed);
+
+/// For an output with the update marker. Fails with ErrorCode::kConflict if the interrupted update is one of
+/// another component and `index` lacks one of its paths, because the installation would remove the marker
+/// without a repair.
+Result<> check_mixed_versions(const StateDirectory& state, const InstalledVersions& installed,
+                              const TreeIndex& index);
+
+}  // namespace rankcast

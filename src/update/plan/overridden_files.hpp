@@ -1,0 +1,62 @@
+// Of the components that list a file, one supplies it. The other contents wait in a reserved directory of the
+// output, under their hashes, so that an uninstall can restore them without the network.
+#pragma once
+
+#include "update/scan/entry_content.hpp"
+#include "update/state/version_records.hpp"
+
+namespace rankcast {
+
+inline constexpr std::string_view kOverriddenDirectoryName = ".rankcast-overridden";
+
+/// A file of an installed version.
+struct ListedFile {
+  const VersionRecord* record = nullptr;
+  const TreeEntry* entry = nullptr;
+
+  [[nodiscard]] EntryContent get_content() const { return get_listed_content(record->files, *entry); }
+};
+
+/// Returns the file at `path` of the record that overrides the other `records` with a statement.
+std::optional<ListedFile> find_supplied_file(std::span<const VersionRecord> records, std::string_view path);
+
+/// Returns whether one of `records` supplies other content in place of `entry`, which belongs to `files`.
+bool is_file_overridden(const Provenance& provenance, const FileTable& files, const TreeEntry& entry,
+                        std::span<const VersionRecord> records);
+
+/// Every method but the first blocks.
+class OverriddenFileStore {
+ public:
+  OverriddenFileStore(FileSystem& file_system, const std::filesystem::path& output_path)
+      : file_system_(file_system.confine_changes(output_path, {})),
+        base_file_system_(&file_system),
+        directory_(output_path / kOverriddenDirectoryName) {}
+
+  [[nodiscard]] std::filesystem::path get_path(const EntryContent& content) const {
+    return directory_ / format_hex(content.hash);
+  }
+
+  /// Does not read the file.
+  [[nodiscard]] bool has_file(const EntryContent& content) const;
+  [[nodiscard]] bool has_intact_file(const EntryContent& content) const;
+
+  // These two are durable. The caller has checked that `source` has `content`.
+  Result<> copy_file(const std::filesystem::path& source, const EntryContent& content);
+  Result<> move_file(const std::filesystem::path& source, const EntryContent& content);
+
+  /// Keeps the overridden files of the output's records. It ignores errors, which only cost space.
+  void remove_unused_files();
+
+ private:
+  Result<> sync_directories();
+
+  std::shared_ptr<FileSystem> file_system_;  ///< It follows no link.
+  FileSystem* base_file_system_;
+  std::filesystem::path directory_;
+};
+
+/// Writes the first `size_bytes` of `source` to `destination`, and syncs them. It blocks.
+Result<> copy_file_data(FileSystem& file_system, const std::filesystem::path& source, File& destination,
+                        uint64_t size_bytes);
+
+}  // namespace rankcast

@@ -1,0 +1,60 @@
+#include "update/reader/installed_version.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Bounds the time that a cancellation waits for a task.
+constexpr size_t kIdentityBlockBytes = size_t{4} << 20;
+
+struct IdentitySearch {
+  IdentityHandler handler;
+  std::optional<VersionIdentity> identity;
+  std::shared_ptr<File> file;  ///< Set while a single file is hashed.
+  Sha256 hash;
+  uint64_t offset = 0;
+  Bytes block;
+};
+
+void continue_identity_search(DiskTasks& tasks, const std::shared_ptr<IdentitySearch>& search) {
+  if (!search->file) {
+    search->handler(search->identity);
+    return;
+  }
+  const auto hash_block = [search] {
+    search->block.resize(kIdentityBlockBytes);
+    const size_t size_bytes = search->file->read_at(search->offset, search->block).value_or(0);
+    search->hash.add_bytes(ByteSpan(search->block).first(size_bytes));
+    search->offset += size_bytes;
+    if (size_bytes < kIdentityBlockBytes) {
+      search->identity = identify_file_version(search->hash.finish_digest());
+      search->file = nullptr;
+    }
+    return Result<>();
+  };
+  tasks.run_task(DiskQueue::kHash, hash_block,
+                 [&tasks, search](TimePoint /*now*/) { continue_identity_search(tasks, search); });
+}
+
+}  // namespace
+
+void identify_installed_version(DiskTasks& tasks, const RemoteTree& target, FileSystem& file_system,
+                                const std::filesystem::path& output_path, IdentityHandler handler) {
+  const auto search = std::make_shared<IdentitySearch>();
+  search->handler = std::move(handler);
+  const auto inspect_output = [&target, &file_system, output_path, search] {
+    const FileStatus status =
+        file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
+    if (status.is_regular_file)
+      search->file = file_system.open_file(output_path, OpenMode::kRead).value_or(nullptr);
+    const Bytes index = status.is_directory
+                            ? read_cached_index(file_system, output_path,
+                                                std::bind_front(&RemoteTree::rate_installed_index, &target))
+                            : Bytes();
+    if (!index.empty()) search->identity = identify_directory_version(index);
+    return Result<>();
+  };
+  tasks.run_task(DiskQueue::kScanAndCommit, inspect_output,
+                 [&tasks, search](TimePoint /*now*/) { continue_identity_search(tasks, search); });
+}
+
+}  // namespace rankcast

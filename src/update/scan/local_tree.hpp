@@ -1,0 +1,96 @@
+// What the output holds at the paths of an index.
+#pragma once
+
+#include "tree/entry_reader.hpp"
+#include "tree/tree_index.hpp"
+#include "update/scan/entry_content.hpp"
+#include "update/scan/range_jobs.hpp"
+#include "update/scan/volume_space.hpp"
+#include "update/state/path_inspector.hpp"
+
+namespace rankcast {
+
+struct LocalEntry {
+  std::optional<EntryType> type;  ///< No value if the path is missing.
+  bool has_same_content = false;  ///< It equals the index's entry, except for the executable bit.
+  bool can_change_mode = false;   ///< This process owns the file, and it has no other hard link.
+  bool has_fixed_mode = false;    ///< See LocalTree::detect_fixed_modes().
+  PieceIndex first_piece_index = 0;
+  uint64_t size_bytes = 0;  ///< 0 unless it is a file.
+  FileTimes times;
+  bool has_stable_times = false;  ///< See get_stable_times().
+
+  [[nodiscard]] std::optional<FileTimes> get_verified_times() const {
+    return has_stable_times ? std::optional(times) : std::nullopt;
+  }
+};
+
+class LocalTree {
+ public:
+  /// Runs in the background, concurrently.
+  using MatchHandler = std::function<void(PieceIndex)>;
+
+  /// `root` is the output: a directory or, for a single file, that file. It need not exist.
+  LocalTree(FileSystem& file_system, LocalRoot root, const TreeIndex& index)
+      : file_system_(&file_system),
+        root_(std::move(root)),
+        index_(&index),
+        entries_(index.get_path_count()) {}
+
+  /// Reads every file, and reports the pieces of TreeIndex::files that are at their positions. An unreadable
+  /// piece counts as damaged, unless the cause is transient.
+  void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
+
+  /// Makes the scan fail for a file that this process may not read, which an update would replace.
+  void require_read_access() { requires_read_access_ = true; }
+
+  /// Marks each file that differs only in its executable bit, on a volume that cannot store that bit. It
+  /// blocks, and creates a temporary file on each volume with such a difference.
+  void detect_fixed_modes();
+
+  /// Returns the disk space for a new copy of each entry that differs, for each volume. It blocks.
+  [[nodiscard]] std::vector<VolumeSpace> compute_changed_space() const;
+
+  /// Makes an update write the entry again.
+  void invalidate_entry(size_t path_index) { entries_[path_index].has_same_content = false; }
+
+  /// Returns an unscanned tree of the same output.
+  [[nodiscard]] LocalTree copy_with_index(const TreeIndex& index) const {
+    return {*file_system_, root_, index};
+  }
+
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const LocalRoot& get_root() const { return root_; }
+  [[nodiscard]] const std::filesystem::path& get_root_path() const { return root_.path; }
+  [[nodiscard]] const TreeIndex& get_index() const { return *index_; }
+  [[nodiscard]] const LocalEntry& get_entry(size_t path_index) const { return entries_[path_index]; }
+
+  /// The pieces of a local file depend on its own size.
+  [[nodiscard]] std::vector<LocalRange> list_pieces() const;
+  [[nodiscard]] const ShortHash& get_piece_hash(const LocalRange& piece) const {
+    return piece_hashes_[get_piece_index(piece)];
+  }
+  [[nodiscard]] std::span<const ShortHash> get_piece_hashes(size_t path_index) const {
+    const LocalEntry& entry = entries_[path_index];
+    return std::span(piece_hashes_).subspan(entry.first_piece_index, count_pieces(entry.size_bytes));
+  }
+  [[nodiscard]] EntryReader make_reader() const;
+
+ private:
+  [[nodiscard]] size_t get_piece_index(const LocalRange& piece) const {
+    return entries_[piece.path_index].first_piece_index + (piece.range.offset / kPieceBytes);
+  }
+  Result<> inspect_entries(std::span<const LocalRange> paths);
+  Result<> hash_pieces(const MatchHandler& handle_match, std::span<const LocalRange> pieces);
+  void record_piece_hash(const LocalRange& piece, const ShortHash& hash, const MatchHandler& handle_match);
+  void compare_files();
+
+  FileSystem* file_system_;
+  LocalRoot root_;
+  const TreeIndex* index_;
+  std::vector<LocalEntry> entries_;
+  std::vector<ShortHash> piece_hashes_;
+  bool requires_read_access_ = false;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,113 @@
+#include "update/state/provenance.hpp"
+
+#include "base/message_fields.hpp"
+#include "update/state/state_file.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Starts each string of the encoding that is not a name.
+constexpr char kAnnotationMarker = '=';
+
+/// Starts the string with the fields other than the names.
+constexpr std::string_view kFieldsPrefix = "=@";
+
+bool is_published_name(std::string_view name) { return name.starts_with('/'); }
+
+bool has_requested_name(const Provenance& installed, const Provenance& version) {
+  const auto has_name = [&](const std::string& name) {
+    return is_published_name(name) && installed.names.contains(name);
+  };
+  return has_name(version.version_name) || has_name(version.requested_name);
+}
+
+bool adopts_version(const Provenance& version, const Provenance& other) {
+  return version.statement && std::ranges::count(version.statement->adopted_tables, other.table_hash) > 0;
+}
+
+}  // namespace
+
+std::string Provenance::get_display_name() const {
+  if (!version_name.empty()) return version_name;
+  const auto name = std::ranges::find_if(names.rbegin(), names.rend(), is_published_name);
+  return name == names.rend() ? "" : *name;
+}
+
+Provenance make_provenance(const std::string& version_name, const std::string& requested_name,
+                           const std::optional<ComponentStatement>& statement, const FileTable& files) {
+  Provenance provenance{version_name, requested_name, statement, hash_file_table(files), {version_name}};
+  if (!requested_name.empty()) provenance.names.insert(requested_name);
+  return provenance;
+}
+
+bool depends_on_earlier_targets(const Provenance& version, const Provenance& installed) {
+  return installed.is_from_earlier_release &&
+         (has_requested_name(installed, version) || std::ranges::none_of(installed.names, is_published_name));
+}
+
+bool replaces_version(const Provenance& version, const Provenance& installed) {
+  // Its commit log has the names of each record that it has planned to replace.
+  if (version.is_from_earlier_release) return std::ranges::includes(version.names, installed.names);
+  if (version.statement && installed.statement)
+    return version.statement->has_same_component(*installed.statement);
+  if (adopts_version(version, installed) || adopts_version(installed, version)) return true;
+  if (!installed.is_from_earlier_release) return has_requested_name(installed, version);
+  return depends_on_earlier_targets(version, installed) &&
+         (installed.table_hash == version.table_hash ||
+          std::ranges::count(version.earlier_target_tables, installed.table_hash) > 0);
+}
+
+bool precedes_version(const Provenance& version, const ShortHash& version_hash, const Provenance& installed) {
+  return installed.statement && replaces_version(version, installed) &&
+         (std::ranges::count(installed.statement->predecessors, version_hash) > 0 ||
+          (!version.statement && adopts_version(installed, version)));
+}
+
+bool supersedes_pending_version(const Provenance& version, const Provenance& pending) {
+  return replaces_version(version, pending) ||
+         ((!version.statement || !pending.statement) &&
+          std::ranges::any_of(version.names,
+                              [&](const std::string& name) { return pending.names.contains(name); }));
+}
+
+void write_provenance(BlockWriter& blocks, const Provenance& provenance) {
+  std::set<std::string> strings = provenance.names;
+  if (!provenance.is_from_earlier_release) {
+    Bytes fields;
+    ByteWriter writer(fields);
+    writer.write_string(provenance.version_name);
+    writer.write_string(provenance.requested_name);
+    write_optional(writer, provenance.statement, write_component_statement);
+    writer.write_bytes(provenance.table_hash);
+    write_short_hashes(writer, provenance.earlier_target_tables);
+    write_list(writer, provenance.mount_points,
+               [](ByteWriter& output, const std::string& path) { output.write_string(path); });
+    strings.insert(std::string(kFieldsPrefix).append(as_string_view(fields)));
+  }
+  write_string_list(blocks, strings);
+}
+
+Provenance read_provenance(ByteReader& reader) {
+  Provenance provenance{.is_from_earlier_release = true};
+  std::set<std::string> names;
+  for (std::string& text : read_string_list<std::vector<std::string>>(reader)) {
+    if (!text.starts_with(kAnnotationMarker)) {
+      names.insert(std::move(text));
+    } else if (text.starts_with(kFieldsPrefix)) {
+      ByteReader fields(as_byte_span(text).subspan(kFieldsPrefix.size()));
+      Provenance parsed{.version_name = fields.read_string(),
+                        .requested_name = fields.read_string(),
+                        .statement = read_optional(fields, read_component_statement),
+                        .table_hash = fields.read_array<kShortHashBytes>(),
+                        .earlier_target_tables = read_short_hashes(fields, text.size()),
+                        .mount_points = read_string_list<std::vector<std::string>>(fields)};
+      if (fields.is_valid() && std::ranges::all_of(parsed.mount_points, is_valid_entry_path))
+        provenance = std::move(parsed);
+    }
+  }
+  if (names.empty()) names.insert(kUnknownVersionName);
+  provenance.names = std::move(names);
+  return provenance;
+}
+
+}  // namespace rankcast

@@ -1,0 +1,191 @@
+#include "update/state/staged_source.hpp"
+
+#include <charconv>
+
+#include "client/channel_state.hpp"
+#include "update/state/parked_versions.hpp"
+#include "update/state/state_file.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kStagedSourceName = "staged-source";
+
+/// The hash of the fields of a withdrawn source follows it, so the file never applies to a later source.
+constexpr std::string_view kWithdrawalPrefix = "staged-withdrawn-";
+
+/// It starts the last field, which earlier releases take for a channel record that matches none.
+constexpr std::string_view kSequenceNumberPrefix = "sequence ";
+
+/// The fields of the record are strings. The channel records that do not replace the version follow these.
+enum SourceField : uint8_t { kVersionField, kRequestedNameField, kChannelDirectoryField, kSourceFieldCount };
+
+std::vector<std::string> read_source_fields(FileSystem& file_system,
+                                            const std::filesystem::path& state_path) {
+  const Bytes bytes = read_state_file(file_system, state_path / kStagedSourceName).value_or(Bytes());
+  ByteReader reader(bytes);
+  auto fields = read_string_list<std::vector<std::string>>(reader);
+  if (!reader.is_complete() || fields.size() < kSourceFieldCount) fields.clear();
+  return fields;
+}
+
+/// An unpublished channel has an empty target. A version that has taken the name of a channel is its own.
+std::string format_channel_target(const NameRecord& record) {
+  if (const Manifest* manifest = record.get_manifest()) return to_string(get_reference(*manifest));
+  const ChannelPointer* pointer = record.get_channel_pointer();
+  return pointer != nullptr ? to_string(pointer->target) : "";
+}
+
+/// Release 968c958 has written the field without the sequence number.
+std::string format_record_field(const NameRecord& record, bool has_sequence_number) {
+  return fmt::format("{} {}{}", format_hex(record.signer_key.bytes), format_channel_target(record),
+                     has_sequence_number ? fmt::format(" {}", record.sequence_number) : "");
+}
+
+/// The default directories move with the output, unlike the recorded path.
+std::vector<std::filesystem::path> list_source_directories(const StateDirectory& state,
+                                                           const std::filesystem::path& recorded_path) {
+  if (!recorded_path.filename().string().ends_with(kChannelDirectorySuffix)) return {recorded_path};
+  auto directories =
+      StateDirectory::list_channel_directories(state.get_file_system(), state.get_output_path());
+  if (std::ranges::count(directories, recorded_path) == 0) directories.push_back(recorded_path);
+  return directories;
+}
+
+std::filesystem::path get_withdrawal_path(const std::filesystem::path& state_path,
+                                          const std::vector<std::string>& fields) {
+  std::string text;
+  for (const std::string& field : fields) text.append(field).push_back('\0');
+  return state_path / (std::string(kWithdrawalPrefix) + format_hex(compute_sha256(as_byte_span(text))));
+}
+
+Result<> remove_withdrawal_files(FileSystem& file_system, const std::filesystem::path& state_path) {
+  for (const std::string& name :
+       file_system.list_directory(state_path).value_or(std::vector<std::string>())) {
+    if (name.starts_with(kWithdrawalPrefix))
+      RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state_path / name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
+                              const StagedSource& source) {
+  const auto records =
+      load_all_channel_records(file_system, source.channel_directories, source.requested_name);
+  RANKCAST_RETURN_IF_ERROR(records);
+  std::vector<std::string> fields{
+      to_string(source.version), source.requested_name,
+      source.channel_directories.empty() ? "" : source.channel_directories.front().string()};
+  // A rollback can have been saved since the fetch has confirmed the version.
+  uint64_t sequence_number = 0;
+  for (const NameRecord& record : *records) {
+    if (format_channel_target(record) == fields[kVersionField])
+      sequence_number = std::max(sequence_number, record.sequence_number);
+  }
+  for (const NameRecord& record : *records) {
+    if (record.sequence_number < sequence_number || std::ranges::count(source.initial_records, record) > 0)
+      fields.push_back(format_record_field(record, true));
+  }
+  fields.push_back(fmt::format("{}{}", kSequenceNumberPrefix, source.sequence_number));
+  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(remove_withdrawal_files(file_system, state_path));
+  return write_state_file(file_system, state_path / kStagedSourceName, [&](const BlockHandler& handle_block) {
+    BlockWriter blocks(handle_block);
+    write_string_list(blocks, fields);
+    blocks.flush_block();
+  });
+}
+
+bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path path = StateDirectory::find_path(file_system, output_path) / kStagedSourceName;
+  return file_system.get_link_status(path).value_or(FileStatus()).has_value();
+}
+
+std::vector<StagedPublication> list_staged_publications(FileSystem& file_system,
+                                                        const std::filesystem::path& output_path) {
+  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  std::vector<std::filesystem::path> directories = list_parked_directories(file_system, state_path);
+  directories.push_back(state_path);
+  std::vector<StagedPublication> publications;
+  for (const std::filesystem::path& directory : directories) {
+    const auto fields = read_source_fields(file_system, directory);
+    const Result<ContentReference> version =
+        parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
+    if (!version) continue;
+    StagedPublication& publication =
+        publications.emplace_back(*version, 0, directory, directory != state_path);
+    if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
+      const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
+      std::from_chars(digits.begin(), digits.end(), publication.sequence_number);
+    }
+  }
+  return publications;
+}
+
+Result<> check_record_order(const ContentReference& version, uint64_t sequence_number,
+                            const ContentReference& known, uint64_t known_number) {
+  if (version.name != known.name || version == known || sequence_number >= known_number) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the server has record {} of {}, but record {} is staged or preloaded; use a current "
+                    "router, or `rankcast discard`",
+                    sequence_number, version.name, known_number);
+}
+
+std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
+                                                          const std::filesystem::path& state_path) {
+  const std::vector<std::string> fields = read_source_fields(file_system, state_path);
+  return fields.empty() ? std::nullopt : std::optional(get_withdrawal_path(state_path, fields));
+}
+
+bool is_staged_source_withdrawn(FileSystem& file_system, const std::filesystem::path& state_path) {
+  const auto path = find_withdrawal_path(file_system, state_path);
+  return path && file_system.get_link_status(*path).value_or(std::nullopt);
+}
+
+void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path) {
+  if (file_system.get_link_status(path).value_or(std::nullopt)) return;
+  if (file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {}))
+    std::ignore = file_system.sync_directory(path.parent_path());
+}
+
+Result<> check_staged_source(const StateDirectory& state) {
+  const std::vector<std::string> fields = read_source_fields(state.get_file_system(), state.get_path());
+  if (fields.empty()) {
+    const std::filesystem::path path = state.get_path() / kStagedSourceName;
+    // Release 968c958 has written the file only after it had staged the version.
+    if (!has_staged_source(state.get_file_system(), state.get_output_path())) return {};
+    return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
+  }
+  const auto withdrawal =
+      state.get_file_system().get_link_status(get_withdrawal_path(state.get_path(), fields));
+  RANKCAST_RETURN_IF_ERROR(withdrawal);
+  if (*withdrawal) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} is no longer staged for {}, because it is withdrawn or replaced",
+                      fields[kVersionField], state.get_output_path().string());
+  }
+  const auto records = load_intact_channel_records(
+      state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
+      fields[kRequestedNameField]);
+  RANKCAST_RETURN_IF_ERROR(records);
+  for (const NameRecord& record : *records) {
+    if (format_channel_target(record) == fields[kVersionField] ||
+        std::ranges::count(fields, format_record_field(record, true)) > 0 ||
+        std::ranges::count(fields, format_record_field(record, false)) > 0)
+      continue;
+    return make_error(
+        ErrorCode::kNotFound,
+        "the channel {} no longer points to the version that is staged for {}\n  fetch it again",
+        fields[kRequestedNameField], state.get_output_path().string());
+  }
+  return {};
+}
+
+Result<> remove_staged_source(const StateDirectory& state) {
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedSourceName));
+  return remove_withdrawal_files(state.get_file_system(), state.get_path());
+}
+
+}  // namespace rankcast
