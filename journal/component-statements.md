@@ -27,7 +27,7 @@ table hash lets somebody confirm a guess of all its files.
 - **A channel counts if either version lacks a statement**, not only if both do. Otherwise a studio that forgets `--adopt` at its first statement leaves every player with
   stale and displaced files. The risk is the same as between two versions without statements: a channel that is moved to another product.
 - **A record of an earlier release counts only with proof.** Its names can be inherited guesses, so trusting them would repeat a deletion once more. Ignoring them would break the
-  next update of every installed console. The record is therefore compared with the file table of the channel's saved earlier target. If that is unavailable, files stay.
+  next update of every installed console. The record is therefore compared with the file table of the channel's saved earlier target. That costs one download of its index (211 slices in the upgrade test), also after a preload. If it is unavailable, files stay.
   The first draft forgot that those releases also install versions *with* a statement, and record none; the cases with earlier programs showed it. The cached index, or a recorded name, now proves the component.
 - **A record does not keep the component after a rollback to a version without a statement.** That would remove a few more stale files, but needed two more conditions.
 

@@ -107,7 +107,8 @@ def test_upgraded_network_keeps_its_stores_cache_installation_and_preload(networ
     studio.change_name("release", second.name)
     studio.change_name("channel", "set", CHANNEL, second.name)
     wait_until(lambda: (CHANNEL, second.name) in studio.list_names(), "the router to have the channel")
-    assert studio.run_fetch(CHANNEL)["slices_received"] == 0
+    # It reads only the generation with the index of `first`, which proves that the channel has installed it.
+    assert sum(path["bytes_received"] for path in studio.run_fetch(CHANNEL)["paths"]) < 400_000
     studio.assert_installed(second)
     studio.install_version(first)
 
