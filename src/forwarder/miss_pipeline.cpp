@@ -75,8 +75,10 @@ void MissPipeline::cancel_demand(TimePoint now, const DemandCancellation& cancel
   const std::optional<GenerationKey> key = pit_.remove_demand(cancellation.id, DemandOutcome::kWithdrawn);
   if (!key) return;
   const PitEntry& entry = *pit_.find_entry(*key);
+  // A stalled console replaces its sessions, and then requests the same generation again.
+  const bool may_return = cancellation.may_return || entry.is_expedited();
   demote_entry_if_unneeded(now, *key);
-  if (cancellation.may_return || entry.get_partial_source()) {
+  if (may_return || entry.get_partial_source()) {
     suspend_entry_if_unused(now, *key);
   } else if (entry.get_demands().empty() && entry.get_stage() != MissStage::kReadingDisk) {
     remove_entry(*key);

@@ -14,6 +14,14 @@ constexpr size_t kMaxStallPeriodCount = 5;
 constexpr Duration kWaitLifetime = 60s;
 constexpr size_t kMaxRetainedWaitCount = 65'536;
 
+// A console repeats its rejected Interests in any order, and on any of its faces. An entry that the router
+// has retained through an outage lacks its demand until then.
+bool is_awaited_by(const PitEntry& entry, NodeId requester) {
+  return (entry.is_expedited() && entry.get_demands().empty()) ||
+         std::ranges::any_of(entry.get_demands(),
+                             [&](const auto& item) { return item.second.demand.requester == requester; });
+}
+
 }  // namespace
 
 void StallDetector::record_demand(const Demand& demand) {
@@ -94,9 +102,7 @@ StalledMiss StallDetector::select_miss(TimePoint stall_time, Wait& wait,
                                        std::span<const Demand* const> demands) const {
   if (wait.stalled_miss) {
     const auto entry = pit_->get_entries().find(wait.stalled_miss->key);
-    if (entry != pit_->get_entries().end() && std::ranges::any_of(demands, [&](const Demand* demand) {
-          return entry->second.has_demand(demand->id.face);
-        }))
+    if (entry != pit_->get_entries().end() && is_awaited_by(entry->second, demands.front()->requester))
       return *wait.stalled_miss;
     // A console that keeps withdrawing its stalled miss must not stay ahead of all others.
     stall_time += kScanPeriod;

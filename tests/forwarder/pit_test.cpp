@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "coding/decoder.hpp"
+#include "forwarder/stall_detector.hpp"
 
 namespace rankcast {
 namespace {
@@ -82,6 +83,35 @@ TEST_F(PitTest, TenThousandRequestersShareOneEntryAndLeaveNoCounts) {
     ASSERT_TRUE(pit.remove_demand(pit.find_heaviest_demand(), DemandOutcome::kWithdrawn));
   EXPECT_EQ(pit.get_demand_count(IpAddress{}), 0);
   EXPECT_TRUE(get_entry().get_demands().empty());
+}
+
+TEST(StallDetectorTest, ConsoleKeepsItsOneStalledMissWhileItRepeatsItsInterestsOnTwoFaces) {
+  const auto manifest = std::make_shared<Manifest>(Manifest{.size_bytes = 8 * kGenerationBytes});
+  Pit pit;
+  StallDetector detector(pit);
+  uint64_t serial_number = 0;
+  const auto add_demand = [&](uint64_t face_id, GenerationIndex index) {
+    const Demand demand{{{0, FaceId{face_id}}, ++serial_number}, {{{}, index}}, NodeId{1}, IpAddress{}};
+    pit.find_or_add_entry(demand.interest.key, manifest);
+    pit.add_demand(demand);
+    detector.record_demand(demand);
+    return demand.id;
+  };
+  const DemandId rejected_id = add_demand(1, 0);
+  const TimePoint stall_time = TimePoint{} + 1s;
+  EXPECT_TRUE(detector.find_stalled_misses({}).empty());
+  ASSERT_EQ(detector.find_stalled_misses(stall_time).size(), 1);
+  pit.find_entry({})->set_stall_time(stall_time);
+  pit.remove_demand(rejected_id, DemandOutcome::kWithdrawn);
+
+  for (const uint64_t face_id : {1, 2}) {
+    add_demand(face_id, 5);
+    const std::vector<StalledMiss> misses = detector.find_stalled_misses(stall_time + 500ms);
+    ASSERT_EQ(misses.size(), 1);
+    EXPECT_EQ(misses[0].key.index, 0);
+    EXPECT_EQ(misses[0].stall_time, stall_time);
+    add_demand(face_id, 0);
+  }
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ class ProbeNode final : public Node, private SliceHandler {
   /// Requests `piece_count` slices of every stripe.
   const Request& send_interest(Interest interest, uint8_t piece_count = kGenerationSize);
   void cancel_request(const Request& request) { faces_.cancel_request(face_id_, request.request_id); }
+  void close_face() { faces_.close_face(face_id_); }
   void report_mismatch(const GenerationKey& key);
   void limit_rate(double rate_pps) { faces_.set_receive_rate_limit(face_id_, rate_pps); }
 

@@ -84,6 +84,19 @@ TEST_F(StarvationTest, ConsoleKeepsItsSessionWhileItsRouterWaits) {
   complete_fetches();
 }
 
+TEST_F(StarvationTest, StalledMissKeepsItsSlicesWhenItsConsoleReconnects) {
+  const TestRouter& router = add_router({{add_origin(1), make_symmetric_link(0.4, 20ms)}});
+  ProbeNode& first_session = add_probe(router);
+  ProbeNode& second_session = add_probe(router);
+  first_session.send_interest({get_key(0)});
+  network.run_for(4s);  // The generation needs 5.5 s.
+  first_session.close_face();
+  network.run_for(200ms);
+  const ProbeNode::Request& request = second_session.send_interest({get_key(0)});
+  network.run_for(3s);
+  EXPECT_EQ(request.verified_slice_count, kGenerationSlices);
+}
+
 struct SharedAddressCase {
   GenerationIndex generation_count = 0;  ///< That the consoles of the address request together.
   uint64_t cache_size_bytes = 0;

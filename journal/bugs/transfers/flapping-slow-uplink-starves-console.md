@@ -36,3 +36,21 @@ A generation can be completed for a console that has left, once per outage and s
 ## Test
 
 `SaturatedUplinkTest.ShortOutagesDoNotRestartTheWaitOfAConsole` and `DegradedScenarioTest.ExpeditedMissKeepsItsPositionThroughNacks`.
+
+## The second failure
+
+The case failed again on a slower machine, where each outage lasts longer than the nominal 0.7 s. With outages of 0.75 to 1.2 s, release 0.4.0 failed 1 of 8
+real runs. The uplink was busy throughout and wasted nothing, so the turns were wrong. Simulated traces of every Interest showed two causes.
+The figures are the longest time between two generations of one console, for outages of 0.7 to 1.0 s. A round of all four consoles takes 6 to 6.6 s.
+
+| Change | Cause | 0.7 s | 0.75 s | 0.8 s | 0.85 s | 0.9 s | 0.95 s | 1.0 s |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | | 9.0 | 9.1 | 9.2 | 9.4 | 8.6 | 8.6 | 10.9 |
+| A retained entry stays the console's stalled miss | Our first guess: the console repeats its Interests in any order | 9.0 | 9.1 | 9.2 | 9.4 | 8.6 | 8.6 | 10.9 |
+| The same if any face of the console waits for it | A stalled console also opens TCP. The first Interest on that face got a second expedited entry, so one console took up to three turns per round | 8.9 | 7.5 | 7.7 | 7.8 | 7.9 | 10.3 | 9.6 |
+| An expedited entry keeps its decoder when its session ends | The console replaced its session during an outage, and the router discarded a generation that lacked 19 slices | 8.9 | 7.5 | 7.7 | 7.8 | 7.9 | 8.4 | 9.6 |
+
+What remains is one ordinary generation that starts in the 1 to 2 s before a console counts as stalled. A console's wait still grows with the number
+of stalled consoles, because only whole generations reach it.
+
+Tests: `StallDetectorTest.ConsoleKeepsItsOneStalledMissWhileItRepeatsItsInterestsOnTwoFaces` and `StarvationTest.StalledMissKeepsItsSlicesWhenItsConsoleReconnects`.
