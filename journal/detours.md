@@ -136,3 +136,11 @@ A reservation asks for one slice, because two whole Interests behind one bottlen
 Seeds 5001438 and 5009912 failed at `e6a9d5e`. A console's intact router waited over 4 s, which made its quarantined router usable again. That one answered
 at once, so every request moved to it within a second, and the failed attempt also ended the reservation. The oldest request now stays on the intact hop.
 A fixed 10 s passed both seeds at that commit, but delayed each generation behind a hop that never answers, so the time now doubles with each mismatch.
+
+## The length of a detour
+
+Simulated. One uplink of a ring of six routers fell to 10 Mbit/s, and the other direction had 10 Gbit/s. With a budget of 4, every detour Interest was rejected one router
+before the fast uplink, and the worst stretch was 9.4. A budget of 16 gives 1.04.
+
+The budget had two jobs. It bounds the search during an origin outage, where each miss visits every router in reach, and that keeps its 4. A detour beside a working route is taken only
+while it measures faster, and backs off when it is rejected, so it needs no tight bound. Routes with link costs would also have solved the case, but a cost that follows the rate can oscillate.

@@ -8,9 +8,6 @@
 
 namespace rankcast {
 
-/// The budget of an Interest that bypasses the next hops. It reaches paths that are up to 4 hops longer.
-inline constexpr uint8_t kDetourBudget = 4;
-
 /// An Interest may wait only for Interests with a lower level, so no set of Interests can wait in a cycle.
 struct WaitLevel {
   Distance distance = kInfiniteDistance;

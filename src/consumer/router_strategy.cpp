@@ -8,6 +8,13 @@
 namespace rankcast {
 namespace {
 
+// The number of routers that are no closer to an origin at which a detour may wait. Each of them has the
+// detour's delay in its own estimates, so the limit only has to exceed the rings that operators build.
+constexpr uint8_t kDetourBudget = 16;
+
+// Without a route, each miss visits every router within its budget.
+constexpr uint8_t kSearchBudget = 4;
+
 // A detour loads more links than a next hop, so it must be this many times faster.
 constexpr int kMinDetourSpeedup = 2;
 
@@ -155,7 +162,9 @@ std::optional<WaitLevel> RouterStrategy::find_wait_level(const GenerationFetch& 
     // owner's own Interest is lower than all of them, so it rejects none that crosses it.
     const std::optional<HolderPath> holder = find_holder(fetch);
     const bool leads_to_holder = holder && !holder->starts_at_owner && holder->face_id == face_id;
-    level.detour_budget = kDetourBudget + (leads_to_holder ? holder->hop_count : 0);
+    const bool has_route = !hops_->get_route(*fetch.content).next_hops.empty();
+    level.detour_budget =
+        (has_route ? kDetourBudget : kSearchBudget) + (leads_to_holder ? holder->hop_count : 0);
   }
   if (level < *limit) return level;
   if (limit->detour_budget <= 1) return std::nullopt;

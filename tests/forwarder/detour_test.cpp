@@ -42,7 +42,7 @@ TEST_P(LongerPathTest, ReplacesASlowShortestPath) {
   complete_fetches(4500ms);  // The access link needs 3.5 s, and the shortest path 35 s.
 }
 
-INSTANTIATE_TEST_SUITE_P(ExtraHops, LongerPathTest, testing::Values(1, 2, 3, 4));
+INSTANTIATE_TEST_SUITE_P(ExtraHops, LongerPathTest, testing::Values(1, 2, 3, 4, 5, 12));
 
 TEST_F(DetourTest, ThinUplinksOfPeersAddUp) {
   const auto ring = add_ring(5, {add_router({{add_origin(200)}}).host, make_symmetric_link(12, 20ms)});
