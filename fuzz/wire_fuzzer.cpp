@@ -1,5 +1,6 @@
 // Every wire parser: what parses must encode to something that parses to the same value.
 #include "base/result.hpp"
+#include "consumer/availability_message.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/data_packet.hpp"
 #include "wire/handshake_packet.hpp"
@@ -20,6 +21,7 @@ void fuzz_parsers(ByteSpan input) {
   check_round_trip(input, parse_loss_report, encode_loss_report);
   check_round_trip(input, parse_session_parameters, encode_session_parameters);
   check_round_trip(input, parse_key_message, encode_key_message);
+  check_round_trip(input, parse_availability_message, encode_availability_message);
   check_round_trip(input, parse_control_packet, [](const ControlPacket& packet) {
     Bytes output;
     encode_control_packet(packet, output);

@@ -47,6 +47,13 @@ bool is_loss_heavy(uint64_t lost_count, uint64_t slice_count) {
          kMaxLossRatio * (static_cast<double>(slice_count) + kMinFaceRatePps);
 }
 
+/// A shorter wait at a router is usually the round trip to an origin, and not a queue.
+constexpr Duration kMinQueueWait = 250ms;
+
+bool is_upstream_bound(const Endpoint* endpoint) {
+  return endpoint->face.status.has_requests && endpoint->face.status.mean_wait > kMinQueueWait;
+}
+
 bool is_clearly_longer(Duration delay, Duration other_delay) {
   return delay > (2 * other_delay) + kDelayMargin;
 }
@@ -165,13 +172,15 @@ void EndpointSelector::close_congested_endpoints(TimePoint now) {
   const auto main = std::ranges::max_element(
       active, {}, [](const Endpoint* endpoint) { return endpoint->face.round_slice_count; });
   const Endpoint& main_endpoint = **main;
+  const bool adds_uplinks = needs_more_uplinks();
   active.erase(main);
   const double min_pps = std::max(kGoodputTolerance * round.goodput_pps, kMinFaceRatePps);
   for (const Endpoint* endpoint : active) {
     const FaceMeasurement& face = endpoint->face;
     // The requests of a slow path stay with the draining router for seconds, so its replacement idles.
     const bool is_replacement = can_replace(*endpoint, main_endpoint);
-    if ((round.get_goodput_pps(*endpoint) < min_pps && !is_replacement) ||
+    const bool adds_uplink = adds_uplinks && (is_upstream_bound(endpoint) || face.status.is_waiting);
+    if ((round.get_goodput_pps(*endpoint) < min_pps && !is_replacement && !adds_uplink) ||
         is_loss_heavy(face.round_lost_count, face.round_slice_count))
       close_endpoint(now, *endpoint,
                      face.round_slice_count + face.round_lost_count > 0 ? CloseReason::kCongested
@@ -189,6 +198,13 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
       (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
   // On a full link, only a slow router without other clients can be improved on. One cycle finds that.
   cycle_delay_ -= round.duration / (is_ideal ? kRareProbeInterval / kMaxCycleInterval : 1);
+  if (needs_more_uplinks()) {
+    if (candidate != nullptr) {
+      start_probe(now, *candidate);
+      return;
+    }
+    cycle_delay_ = std::max(cycle_delay_, kMinCycleInterval);
+  }
   // A rise would count as the gain of a probe, and may make it unnecessary.
   if (round.is_rising) return;
 
@@ -207,6 +223,13 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   } else {
     schedule_cycle(kMinCycleInterval);
   }
+}
+
+// The goodput then varies with the routers' caches, so neither a probe nor a handover can measure a gain.
+bool EndpointSelector::needs_more_uplinks() const {
+  const Endpoints open = table_->list_endpoints(&Endpoint::is_open);
+  return !get_round().is_link_full() && std::ranges::any_of(open, is_upstream_bound) &&
+         open.front()->get_tier() == open.back()->get_tier() && !open.back()->is_tcp();
 }
 
 const Endpoint* EndpointSelector::select_probe(TimePoint now, const Endpoints& open) {
@@ -286,6 +309,8 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
   } else if (is_peer && is_more_congested(probed, active)) {
     close_endpoint(now, probed, CloseReason::kCongested);
     schedule_cycle(cycle_interval_);
+  } else if ((probed.has_delivered() || probed.face.status.is_waiting) && needs_more_uplinks()) {
+    table_->set_state(now, probed, EndpointState::kActive);
   } else if (probed.has_delivered()) {
     ++step_.round_count;
     if (probed.get_tier() > active.get_tier()) {
@@ -440,7 +465,8 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
   double goodput_pps = INFINITY;
   if (endpoint.state == EndpointState::kLeaving) {
     goodput_pps = ((1 - kStepFraction) * reference_pps) - (total_pps - endpoint.face.goodput_pps);
-  } else if (endpoint.state == EndpointState::kProbing && !is_only_source(endpoint)) {
+  } else if (endpoint.state == EndpointState::kProbing && !is_only_source(endpoint) &&
+             !needs_more_uplinks()) {
     const double added_pps = std::clamp(total_pps - reference_pps, 0.0, endpoint.face.goodput_pps);
     goodput_pps = (kStepFraction * reference_pps) + (kProbeGain * added_pps);
     const Endpoint* active = table_->find_endpoint(EndpointState::kActive);

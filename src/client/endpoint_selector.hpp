@@ -67,6 +67,9 @@ class EndpointSelector {
   void update_idle_cycle(TimePoint now, const Endpoints& open, const PathDemand& demand);
   const Endpoint* select_probe(TimePoint now, const Endpoints& open);
   const Endpoint* select_fallback_probe(TimePoint now, const Endpoints& open, const PathDemand& demand);
+
+  /// Returns whether the upstreams of the routers limit the path, so that each further router adds its own.
+  [[nodiscard]] bool needs_more_uplinks() const;
   void start_probe(TimePoint now, const Endpoint& endpoint);
   void update_probe(TimePoint now, const Endpoints& open, const Endpoint& probed);
   void update_fallback_probe(TimePoint now, const Endpoints& open, const Endpoint& probed);

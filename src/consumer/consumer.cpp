@@ -5,9 +5,9 @@
 
 #include "consumer/client_strategy.hpp"
 #include "consumer/generation_hasher.hpp"
+#include "consumer/generation_selector.hpp"
 #include "consumer/generation_starter.hpp"
 #include "consumer/generation_verifier.hpp"
-#include "consumer/range_rotator.hpp"
 #include "consumer/router_strategy.hpp"
 #include "consumer/slice_receiver.hpp"
 
@@ -60,8 +60,8 @@ class Consumer::Implementation {
   std::unique_ptr<ForwardingStrategy> strategy_ =
       make_strategy(tables_.hops, tables_.options.forwarding_context);
   InterestSender sender_;
-  GenerationStarter starter_{tables_, *strategy_, sender_};
-  RangeRotator rotator_{tables_};
+  AvailabilityTracker tracker_{tables_};
+  GenerationStarter starter_{tables_, *strategy_, sender_, tracker_};
   bool has_stale_routes_ = false;
   TimePoint last_poll_time_;
   TimePoint next_move_time_;
@@ -139,6 +139,8 @@ void Consumer::Implementation::update_fetch(TimePoint now, GenerationFetch& fetc
   } else if (fetch.get_ranks() == fetch.full_ranks) {
     remove_satisfied_requests(now, fetch);
     verify_fetch(now, fetch);
+  } else if (should_reselect(now, fetch, tables_.hops)) {
+    tables_.fetches.return_unordered_generation(fetch);
   } else if (sum_counts(fetch.get_unassigned_counts()) > 0) {
     sender_.assign_urgent_demand(now, fetch);
   } else if (!fetch.has_outstanding_demand()) {
@@ -250,12 +252,10 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
                              GenerationIndex end) {
   if (begin >= end) return;
   ContentFetch& content = implementation_->tables_.fetches.find_or_add_content(manifest);
-  content.ranges.push_back({begin, end});
   if (end - begin >= kMinRotatedRange) {
-    request_read_position({manifest->content_id, begin},
-                          [this, content_id = manifest->content_id](GenerationIndex index) {
-                            implementation_->rotator_.rotate_last_range({content_id, index});
-                          });
+    content.unordered_generations.add_range({begin, end});
+  } else {
+    content.ranges.push_back({begin, end});
   }
   content.range_bytes =
       std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
@@ -263,7 +263,7 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
 }
 
 void Consumer::request_read_position(const GenerationKey& start, ReadPositionHandler handler) {
-  implementation_->rotator_.request_position(start, implementation_->delegate_->get_route(start.content_id),
+  implementation_->tracker_.request_position(start, implementation_->delegate_->get_route(start.content_id),
                                              std::move(handler));
 }
 
@@ -312,7 +312,7 @@ void Consumer::cancel_generation(const GenerationKey& key) {
 }
 
 void Consumer::cancel_content(const ContentId& content_id) {
-  implementation_->rotator_.cancel_request(content_id);
+  implementation_->tracker_.cancel_request(content_id);
   if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
     implementation_->tables_.fetches.remove_content(*content);
 }
@@ -343,6 +343,15 @@ bool Consumer::can_wait_for(const GenerationKey& key, WaitLevel level) const {
          });
 }
 
+UpstreamStatus Consumer::get_upstream_status(const ContentId& content_id) const {
+  ConsumerTables& tables = implementation_->tables_;
+  ContentFetch* content = tables.fetches.find_content(content_id);
+  if (content == nullptr) return {};
+  const HopList hops = tables.hops.list_usable_hops(implementation_->last_poll_time_, *content);
+  if (hops.empty()) return {};
+  return {!content->pending.empty(), std::ranges::max(hops, {}, &NextHop::get_latency)->get_latency()};
+}
+
 std::shared_ptr<const Generation> Consumer::find_hash_page(const GenerationKey& key) const {
   return implementation_->tables_.fetches.find_page(key);
 }
@@ -356,7 +365,8 @@ NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
           hop->dependent_slice_count,
           hop->last_innovative_slice_time,
           hop->request_count > 0,
-          hop->is_up && hop->request_count > 0 && hop->waiting_count == hop->request_count};
+          hop->is_up && hop->request_count > 0 && hop->waiting_count == hop->request_count,
+          hop->mean_wait};
 }
 
 const ConsumerCounters& Consumer::get_counters() const { return implementation_->tables_.counters; }

@@ -93,13 +93,20 @@ struct NextHopStatus {
   TimePoint last_innovative_slice_time = TimePoint::min();
   bool has_requests = false;
   bool is_waiting = false;  ///< It has requests, and has reported that each waits for its upstream.
+  Duration mean_wait{};     ///< How long requests have recently waited for its upstream.
+};
+
+/// The state of all next hops of one content.
+struct UpstreamStatus {
+  bool has_backlog = false;  ///< Generations wait for a request window.
+  Duration max_latency{};    ///< From an Interest to its first slice.
 };
 
 using ReadPositionHandler = std::function<void(GenerationIndex)>;
 
 class Consumer {
  public:
-  /// A shorter range gains little from wrapping around, because its first window is requested in order.
+  /// A shorter range gains little from another order, because its first window is requested in order.
   static constexpr GenerationIndex kMinRotatedRange = 256;
 
   /// Registers itself with `faces` as a listener and as the slice handler.
@@ -112,7 +119,7 @@ class Consumer {
                           const GenerationRequest& request = {});
 
   /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
-  /// ascending order, but one of at least kMinRotatedRange generations may start anywhere and wrap around.
+  /// ascending order, but one of at least kMinRotatedRange generations follows the caches of the next hops.
   /// Ranges of different contents advance in turn.
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);
@@ -152,6 +159,8 @@ class Consumer {
 
   /// Returns whether an Interest with `level` may wait for the unanswered Interests of the generation.
   [[nodiscard]] bool can_wait_for(const GenerationKey& key, WaitLevel level) const;
+
+  [[nodiscard]] UpstreamStatus get_upstream_status(const ContentId& content_id) const;
 
   /// Returns nullptr unless the consumer has recently verified the hash page, on request or for itself.
   [[nodiscard]] std::shared_ptr<const Generation> find_hash_page(const GenerationKey& key) const;

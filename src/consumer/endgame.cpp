@@ -20,7 +20,7 @@ constexpr Duration kStragglerDelay = 150ms;
 bool is_in_endgame(const GenerationFetch& fetch) {
   const bool serves_range =
       fetch.is_in_range || std::ranges::any_of(fetch.dependents, &GenerationFetch::is_in_range);
-  return serves_range && fetch.content->ranges.empty() && fetch.failure_count == 0;
+  return serves_range && !fetch.content->has_ranges() && fetch.failure_count == 0;
 }
 
 double get_remaining_budget(const ContentFetch& content) {

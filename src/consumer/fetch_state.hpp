@@ -7,7 +7,7 @@
 #include "coding/error_locator.hpp"
 #include "consumer/forwarding_context.hpp"
 #include "consumer/quarantine.hpp"
-#include "content/layout.hpp"
+#include "content/generation_set.hpp"
 #include "content/manifest.hpp"
 #include "face/face_options.hpp"
 
@@ -87,6 +87,9 @@ struct NextHop {
   [[nodiscard]] double get_rate_pps() const { return std::max(link.delivery_rate_pps, 1.0); }
   [[nodiscard]] bool has_open_window() const { return outstanding_slices < window_slices; }
   [[nodiscard]] bool is_quarantined(TimePoint now) const { return quarantine.is_active(now); }
+  [[nodiscard]] bool is_rejecting_content() const {
+    return last_nack_reason && covers_content(*last_nack_reason);
+  }
   [[nodiscard]] bool is_lossy() const { return link.loss_rate > kNegligibleLossRate; }
 
   [[nodiscard]] uint64_t get_slice_count() const { return innovative_slice_count + dependent_slice_count; }
@@ -259,24 +262,49 @@ struct GenerationFetch {
   }
 };
 
-struct ContentFetch {
-  struct Range {
-    GenerationIndex begin = 0;
-    GenerationIndex end = 0;
-  };
+/// Returns the lowest member that is at least `index`, or else the lowest of all. The set must not be empty.
+inline GenerationIndex find_cyclic_member(const GenerationSet& generations, GenerationIndex index) {
+  return generations.find_next_member(index).value_or(generations.get_ranges().front().begin);
+}
 
+/// What one next hop has said about a content.
+struct ContentSource {
+  /// Set while the hop is scarce: any other generation costs it upstream traffic that it cannot spare.
+  std::optional<GenerationSet> available;
+  GenerationSet cached;  ///< The part of `available` that it does not wait for.
+  Duration upstream_latency{};
+  TimePoint next_query_time;  ///< kNoDeadline while a query has no answer.
+
+  /// Follows the generation that was last requested from the hop while any hop was scarce.
+  std::optional<GenerationIndex> cursor;
+
+  // The hop's innovative slices at `count_time`.
+  double recent_slice_count = 0;  ///< It decays exponentially.
+  uint64_t total_slice_count = 0;
+  TimePoint count_time;
+};
+
+struct ContentFetch {
   explicit ContentFetch(const std::shared_ptr<const Manifest>& content_manifest)
       : manifest(content_manifest), layout(content_manifest->size_bytes) {}
 
   [[nodiscard]] bool is_small() const { return manifest->size_bytes <= 4 * kGenerationBytes; }
   [[nodiscard]] bool has_startable_generation() const {
-    return !pending.empty() || (!ranges.empty() && !is_paused);
+    return !pending.empty() || (has_ranges() && !is_paused);
+  }
+  [[nodiscard]] bool has_ranges() const { return !ranges.empty() || !unordered_generations.is_empty(); }
+
+  /// Returns nullptr unless the hop is scarce.
+  [[nodiscard]] const GenerationSet* find_available_set(FaceId face_id) const {
+    const auto source = sources.find(face_id);
+    return source != sources.end() && source->second.available ? &*source->second.available : nullptr;
   }
 
   /// Returns the number of generations of the ranges that have not started.
   [[nodiscard]] size_t count_range_generations() const {
     size_t generation_count = 0;
-    for (const Range& range : ranges) generation_count += range.end - range.begin;
+    for (const auto& [begin, end] : ranges) generation_count += end - begin;
+    for (const auto& [begin, end] : unordered_generations.get_ranges()) generation_count += end - begin;
     return generation_count;
   }
   [[nodiscard]] size_t count_unstarted_slices() const {
@@ -290,7 +318,10 @@ struct ContentFetch {
   std::map<GenerationIndex, GenerationFetch> generations;
   std::multimap<uint64_t, GenerationFetch*> pending;  ///< By round, then in the order of their requests.
   uint64_t current_round = kFirstOrdinaryRound;       ///< The latest that has started.
-  std::deque<Range> ranges;
+  std::deque<GenerationRange> ranges;                 ///< The short ones, which start first and in order.
+  GenerationSet unordered_generations;                ///< Of the long ranges.
+  GenerationIndex cursor = 0;                         ///< Follows the last of those that has started.
+  std::map<FaceId, ContentSource> sources;
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.
   double expected_waste_slices = 0;  ///< Of the duplicate requests so far.

@@ -47,7 +47,7 @@ void FetchTable::remove_content(ContentFetch& content) {
 void FetchTable::remove_idle_contents() {
   std::erase_if(contents_, [](const auto& entry) {
     const ContentFetch& content = entry.second;
-    return content.generations.empty() && content.ranges.empty();
+    return content.generations.empty() && !content.has_ranges();
   });
 }
 
@@ -132,18 +132,36 @@ bool FetchTable::can_start_generation(const ContentFetch& content) const {
 }
 
 GenerationFetch& FetchTable::take_next_generation(ContentFetch& content) {
-  GenerationFetch* fetch = nullptr;
-  if (content.pending.empty()) {
-    ContentFetch::Range& range = content.ranges.front();
-    fetch = &find_or_add_fetch(content, range.begin++);
-    fetch->is_in_range = true;
-    fetch->target_ranks = fetch->full_ranks;
-    if (range.begin == range.end) content.ranges.pop_front();
-  } else {
-    fetch = content.pending.begin()->second;
-    content.current_round = std::max(content.current_round, fetch->round);
+  if (!content.pending.empty()) {
+    GenerationFetch& fetch = *content.pending.begin()->second;
+    content.current_round = std::max(content.current_round, fetch.round);
+    return fetch;
   }
-  return *fetch;
+  if (content.ranges.empty())
+    return take_unordered_generation(content,
+                                     find_cyclic_member(content.unordered_generations, content.cursor));
+  GenerationRange& range = content.ranges.front();
+  const GenerationIndex index = range.begin++;
+  if (range.begin == range.end) content.ranges.pop_front();
+  return add_range_fetch(content, index);
+}
+
+GenerationFetch& FetchTable::take_unordered_generation(ContentFetch& content, GenerationIndex index) {
+  content.unordered_generations.remove_index(index);
+  content.cursor = index + 1;
+  return add_range_fetch(content, index);
+}
+
+void FetchTable::return_unordered_generation(GenerationFetch& fetch) {
+  fetch.content->unordered_generations.add_range({fetch.key.index, fetch.key.index + 1});
+  remove_fetch(fetch);
+}
+
+GenerationFetch& FetchTable::add_range_fetch(ContentFetch& content, GenerationIndex index) {
+  GenerationFetch& fetch = find_or_add_fetch(content, index);
+  fetch.is_in_range = true;
+  fetch.target_ranks = fetch.full_ranks;
+  return fetch;
 }
 
 void FetchTable::start_generation(GenerationFetch& fetch) {

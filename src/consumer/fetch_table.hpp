@@ -34,6 +34,12 @@ class FetchTable {
 
   /// Requires can_start_generation(). Pass the result to start_generation().
   GenerationFetch& take_next_generation(ContentFetch& content);
+
+  /// The same for one member of `content.unordered_generations`.
+  GenerationFetch& take_unordered_generation(ContentFetch& content, GenerationIndex index);
+
+  /// Undoes take_unordered_generation().
+  void return_unordered_generation(GenerationFetch& fetch);
   void start_generation(GenerationFetch& fetch);
 
   /// Also ends the request for its hash page, until the next start_generation().
@@ -59,6 +65,7 @@ class FetchTable {
   [[nodiscard]] std::shared_ptr<const Generation> find_page(const GenerationKey& key) const;
 
  private:
+  GenerationFetch& add_range_fetch(ContentFetch& content, GenerationIndex index);
   void request_expected_hash(GenerationFetch& fetch);
   void remove_fetch(GenerationFetch& fetch);
 

@@ -3,15 +3,13 @@
 #include <queue>
 #include <utility>
 
+#include "consumer/generation_selector.hpp"
+
 namespace rankcast {
 namespace {
 
 // This fraction of the total weight is added in equal parts, so that no content starves.
 constexpr double kEqualWeightFraction = 0.125;
-
-bool is_rejecting_content(const NextHop* hop) {
-  return hop->last_nack_reason && covers_content(*hop->last_nack_reason);
-}
 
 // Returns kNoDeadline unless the content's next generation is expedited.
 TimePoint get_next_stall_time(const ContentFetch& content) {
@@ -82,18 +80,25 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
   if (!fetches.can_start_generation(content)) return 0;
   HopList hops = content.pending.empty() ? tables_->hops.list_usable_hops(now, content)
                                          : strategy_->select_hops(now, *content.pending.begin()->second);
+  const bool is_unordered = content.pending.empty() && content.ranges.empty();
+  const HopList queried_hops = is_unordered ? hops : HopList{};
+  std::optional<Selection> selection;
   if (NextHop* retry_hop = strategy_->find_retry_hop(now, content, hops)) {
     hops = {retry_hop};
+  } else if (is_unordered && has_scarce_source(content, hops)) {
+    selection = select_generation(now, content, hops, fetches.get_max_active_generations());
+    if (!selection) return 0;
+    hops = selection->hops;
   } else if (!can_start_expedited_generation(content, hops) && strategy_->needs_window(content, hops)) {
-    if (content.pending.empty() && content.ranges.size() == 1)
+    if (content.pending.empty() && content.ranges.size() <= 1)
       remove_late_hops(hops, content.count_unstarted_slices());
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());
-    if (hops.empty()) return 0;
-    // Rejected demand occupies no window. Without this check each retry during an outage would start another
-    // generation, and all of them would be requested at once when the route returns.
-    if (content.active_count > 0 && std::ranges::all_of(hops, is_rejecting_content)) return 0;
+    if (!can_take_generation(content, hops)) return 0;
   }
-  return start_generation(now, fetches.take_next_generation(content), hops, RequestPriority::kNormal);
+  tracker_->send_queries(now, content, queried_hops);
+  GenerationFetch& fetch = selection ? fetches.take_unordered_generation(content, selection->index)
+                                     : fetches.take_next_generation(content);
+  return start_generation(now, fetch, hops, RequestPriority::kNormal);
 }
 
 size_t GenerationStarter::start_generation(TimePoint now, GenerationFetch& fetch, HopList hops,

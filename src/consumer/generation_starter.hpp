@@ -2,14 +2,16 @@
 // and small objects go first (journal/upstream-scheduling.md).
 #pragma once
 
+#include "consumer/availability_tracker.hpp"
 #include "consumer/interest_sender.hpp"
 
 namespace rankcast {
 
 class GenerationStarter {
  public:
-  GenerationStarter(ConsumerTables& tables, ForwardingStrategy& strategy, InterestSender& sender)
-      : tables_(&tables), strategy_(&strategy), sender_(&sender) {}
+  GenerationStarter(ConsumerTables& tables, ForwardingStrategy& strategy, InterestSender& sender,
+                    AvailabilityTracker& tracker)
+      : tables_(&tables), strategy_(&strategy), sender_(&sender), tracker_(&tracker) {}
 
   /// Makes the next start_generations() check whether the pending generation needs to wait for its turn.
   void add_request(const GenerationKey& key) {
@@ -32,6 +34,7 @@ class GenerationStarter {
   ConsumerTables* tables_;
   ForwardingStrategy* strategy_;
   InterestSender* sender_;
+  AvailabilityTracker* tracker_;
   std::vector<GenerationKey> requested_keys_;
   double virtual_time_ = 0;
   size_t priority_slices_ = kMaxPrioritySlices;

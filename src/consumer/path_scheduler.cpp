@@ -46,9 +46,15 @@ std::vector<Assignment> assign_pieces(HopSpan hops, const StripeCounts& counts, 
 }
 
 // Returns when `target` would send the first slice of `request`, or nullopt if it cannot take the request.
-std::optional<Duration> estimate_start_after_move(const OutstandingRequest& request, const NextHop& target,
-                                                  size_t moving_slices, bool is_stuck) {
+std::optional<Duration> estimate_start_after_move(TimePoint now, const OutstandingRequest& request,
+                                                  const NextHop& target, size_t moving_slices,
+                                                  bool is_stuck) {
   const NextHop& source = *request.hop;
+  // A scarce target would spend its upstream on a second copy, for a generation that nothing waits for yet.
+  const ContentFetch& content = *request.fetch->content;
+  if (!is_stuck && content.has_ranges() && content.find_available_set(target.face_id) != nullptr &&
+      request.get_wait(now) < kMaxLinkQueueTime + target.get_latency())
+    return std::nullopt;
   if (request.state == OutstandingRequest::State::kWaiting) {
     // The target has answered a reservation. The requests that fill its window may all be waiting.
     if (request.fetch->move_count > 0 && request.fetch->is_ready_at(target))
@@ -140,6 +146,13 @@ HopList select_hops_for_new_generation(HopList hops, size_t max_active_generatio
   return hops;
 }
 
+// Rejected demand occupies no window. Each retry during an outage would otherwise start another generation,
+// and all of them would be requested at once when the route returns.
+bool can_take_generation(const ContentFetch& content, HopSpan hops) {
+  return !hops.empty() &&
+         (content.active_count == 0 || !std::ranges::all_of(hops, &NextHop::is_rejecting_content));
+}
+
 bool has_spare_capacity(HopSpan hops) {
   double spare_slices = 0;
   for (const NextHop* hop : hops) {
@@ -225,7 +238,7 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     for (NextHop* target : list_hops(*request.fetch)) {
       if (target == &source || has_waiting_request(requests, *request.fetch, target)) continue;
       const std::optional<Duration> start_time =
-          estimate_start_after_move(request, *target, moving_slices, is_stuck);
+          estimate_start_after_move(now, request, *target, moving_slices, is_stuck);
       if (!start_time ||
           *start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
               finish_time)

@@ -27,6 +27,10 @@ void remove_late_hops(HopList& hops, size_t unstarted_slices);
 /// Returns the hops that share the next new generation, or none if all windows are full.
 HopList select_hops_for_new_generation(HopList hops, size_t max_active_generations);
 
+/// Returns whether a new generation of the content may start on the result of
+/// select_hops_for_new_generation().
+bool can_take_generation(const ContentFetch& content, HopSpan hops);
+
 /// Returns whether the links to the hops can carry more without delaying required slices.
 bool has_spare_capacity(HopSpan hops);
 

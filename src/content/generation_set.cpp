@@ -1,6 +1,7 @@
 #include "content/generation_set.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace rankcast {
 
@@ -10,6 +11,40 @@ void GenerationSet::add_range(GenerationRange range) {
   const auto last = std::ranges::upper_bound(ranges_, range.end, {}, &GenerationRange::begin);
   if (first != last) range = {std::min(range.begin, first->begin), std::max(range.end, std::prev(last)->end)};
   ranges_.insert(ranges_.erase(first, last), range);
+}
+
+void GenerationSet::remove_index(GenerationIndex index) {
+  const auto range = std::ranges::upper_bound(ranges_, index, {}, &GenerationRange::end);
+  if (range == ranges_.end() || index < range->begin) return;
+  if (range->begin + 1 == range->end) {
+    ranges_.erase(range);
+  } else if (index == range->begin) {
+    ++range->begin;
+  } else if (index + 1 == range->end) {
+    --range->end;
+  } else {
+    ranges_.insert(range, {std::exchange(range->begin, index + 1), index});
+  }
+}
+
+std::optional<GenerationIndex> GenerationSet::find_next_member(GenerationIndex index) const {
+  const auto range = std::ranges::upper_bound(ranges_, index, {}, &GenerationRange::end);
+  if (range == ranges_.end()) return std::nullopt;
+  return std::max(index, range->begin);
+}
+
+GenerationSet GenerationSet::subtract_set(const GenerationSet& other) const {
+  GenerationSet difference;
+  auto removed = other.ranges_.begin();
+  for (auto [begin, end] : ranges_) {
+    while (begin < end && removed != other.ranges_.end() && removed->begin < end) {
+      if (begin < removed->begin) difference.ranges_.push_back({begin, removed->begin});
+      begin = std::max(begin, removed->end);
+      if (removed->end <= end) ++removed;
+    }
+    if (begin < end) difference.ranges_.push_back({begin, end});
+  }
+  return difference;
 }
 
 bool GenerationSet::contains_range(GenerationRange range) const {

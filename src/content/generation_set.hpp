@@ -16,6 +16,19 @@ class GenerationSet {
     for (const GenerationRange& range : ranges) add_range(range);
   }
 
+  /// Does nothing if `index` is no member.
+  void remove_index(GenerationIndex index);
+
+  /// Returns the lowest member that is at least `index`.
+  [[nodiscard]] std::optional<GenerationIndex> find_next_member(GenerationIndex index) const;
+
+  /// Returns the members that `other` lacks.
+  [[nodiscard]] GenerationSet subtract_set(const GenerationSet& other) const;
+  [[nodiscard]] GenerationSet intersect_set(const GenerationSet& other) const {
+    return subtract_set(subtract_set(other));
+  }
+  [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
+
   /// The ranges are ascending, and neither empty nor adjacent.
   [[nodiscard]] const std::vector<GenerationRange>& get_ranges() const { return ranges_; }
   [[nodiscard]] bool contains(GenerationIndex index) const { return contains_range({index, index + 1}); }

@@ -75,9 +75,9 @@ void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notic
 }
 
 void Forwarder::handle_worker_message(TimePoint now, const ReadPositionMessage& request) {
-  if (const std::optional<GenerationIndex> index = misses_.find_read_position(now, request.key))
+  if (auto answer = misses_.get_availability_service().answer_request(now, request.bytes))
     channels_->send_to_worker(request.face.worker_index,
-                              ReadPositionMessage{request.face, {request.key.content_id, *index}});
+                              ReadPositionMessage{request.face, std::move(*answer)});
 }
 
 void Forwarder::handle_routes_changed(TimePoint now) {

@@ -119,14 +119,6 @@ void MissPipeline::cancel_content(TimePoint now, const ContentId& content_id) {
   consumer_.cancel_content(content_id);
 }
 
-std::optional<GenerationIndex> MissPipeline::find_read_position(TimePoint now,
-                                                                const GenerationKey& start) const {
-  const std::optional<GenerationIndex> index = read_positions_.find_position(now, start.content_id);
-  // A reader that is closer behind finds its generations cached, and can hash its output as it arrives.
-  const uint64_t min_index = start.index + (context_.get_cache_size() / kGenerationBytes / 4);
-  return index >= min_index ? index : std::nullopt;
-}
-
 std::optional<Route> MissPipeline::find_route(const ContentId& content_id) {
   if (!routing_->find_manifest(content_id)) return std::nullopt;
   return routing_->get_route(content_id);
@@ -175,8 +167,7 @@ void MissPipeline::merge_demand(TimePoint now, const Demand& demand,
     answer_demand(entry, demand, entry.get_partial_source());
     return;
   }
-  if (entry.get_stage() == MissStage::kNew && !entry.is_hash_page() && !context_.fits_cache(*manifest))
-    read_positions_.record_miss(now, key);
+  if (entry.get_stage() == MissStage::kNew) availability_.record_miss(now, key, entry);
   if (demand.interest.is_relayed &&
       should_decode_for_relays(get_route(key.content_id), entry.get_required_ranks()))
     entry.require_full_rank();
@@ -325,6 +316,7 @@ void MissPipeline::handle_decoder_created(const GenerationKey& key) {
 void MissPipeline::handle_generation(TimePoint now, const GenerationKey& key, GenerationPointer generation) {
   const PitEntry* entry = pit_.find_entry(key);
   if (entry == nullptr || entry->get_stage() == MissStage::kReadingDisk) return;
+  availability_.record_arrival(now, key, *entry, generation->get_ranks());
   admission_.remove_entry(key);
   if (entry->is_expedited() && entry->get_demands().empty()) stall_detector_.end_waits(key);
   GenerationPointer cached_generation = store_->insert_generation(key, std::move(generation));
@@ -366,6 +358,7 @@ void MissPipeline::handle_partial_generation(TimePoint now, const GenerationKey&
     request_upstream(key, *entry);
     return;
   }
+  availability_.record_arrival(now, key, *entry, generation->get_ranks());
   entry->set_partial_source(attach_charge(generation, std::move(charge)));
   for (const PendingDemand& pending : list_demands(*entry)) {
     if (entry->can_answer_partially(pending))

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "content/layout.hpp"
+#include "forwarder/availability_service.hpp"
 #include "forwarder/demand_filter.hpp"
 #include "forwarder/local_fetcher.hpp"
-#include "forwarder/read_positions.hpp"
 #include "forwarder/stall_detector.hpp"
 #include "forwarder/stripe_limiter.hpp"
 #include "tables/admission_queue.hpp"
@@ -31,9 +31,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   /// Ends the entries and upstream requests of a content that has lost its manifest.
   void cancel_content(TimePoint now, const ContentId& content_id);
 
-  /// Returns where a reader should start instead of at `start`, if that saves a pass over the content.
-  [[nodiscard]] std::optional<GenerationIndex> find_read_position(TimePoint now,
-                                                                  const GenerationKey& start) const;
+  AvailabilityService& get_availability_service() { return availability_; }
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
@@ -96,7 +94,7 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
   RouterContext context_;
   Consumer consumer_;
   DemandFilter filter_;
-  ReadPositions read_positions_;
+  AvailabilityService availability_{pit_, context_, consumer_};
   StallDetector stall_detector_{pit_};
   StripeLimiter stripe_limiter_{pit_, admission_, store_->get_budget()};
   Counters counters_;

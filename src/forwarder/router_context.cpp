@@ -42,4 +42,9 @@ bool RouterContext::has_content(const ContentId& content_id) const {
   return store_->has_content(content_id) || (disk_cache_ != nullptr && disk_cache_->has_content(content_id));
 }
 
+GenerationSet RouterContext::list_cached_generations(const ContentId& content_id) const {
+  return disk_cache_ != nullptr && disk_cache_->is_responding() ? disk_cache_->get_generations(content_id)
+                                                                : store_->get_generations(content_id);
+}
+
 }  // namespace rankcast

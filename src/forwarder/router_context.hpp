@@ -47,6 +47,9 @@ class RouterContext final : public ForwardingContext {
   /// Returns whether either cache tier has any generation of the content.
   [[nodiscard]] bool has_content(const ContentId& content_id) const;
 
+  /// Returns the generations in the last tier.
+  [[nodiscard]] GenerationSet list_cached_generations(const ContentId& content_id) const;
+
  private:
   RoutingAgent* routing_;
   const Pit* pit_;

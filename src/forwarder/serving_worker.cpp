@@ -6,6 +6,12 @@
 #include "wire/key_message.hpp"
 
 namespace rankcast {
+namespace {
+
+/// Leaves room for extensions, and bounds the memory of the forwarder's mailbox.
+constexpr size_t kMaxPositionRequestBytes = 256;
+
+}  // namespace
 
 ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore& store,
                              WorkerChannels& channels, RouterDiscovery& discovery,
@@ -155,18 +161,18 @@ void ServingWorker::handle_face_down(TimePoint /*now*/, FaceId face_id) {
 
 void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel,
                                    ByteSpan message) {
-  if (channel != MessageChannel::kIntegrity && channel != MessageChannel::kReadPosition) return;
-  const std::optional<GenerationKey> key = parse_key_message(message);
-  if (!key) return;
   if (channel == MessageChannel::kIntegrity) {
-    forward_request(MismatchNotice{{worker_index_, face_id}, *key});
-  } else if (faces_.find_face(face_id)->remote_role == Role::kClient) {
-    forward_request(ReadPositionMessage{{worker_index_, face_id}, *key});
+    if (const auto key = parse_key_message(message))
+      forward_request(MismatchNotice{{worker_index_, face_id}, *key});
+  } else if (channel == MessageChannel::kReadPosition &&
+             faces_.find_face(face_id)->remote_role == Role::kClient) {
+    if (message.size() <= kMaxPositionRequestBytes)
+      forward_request(ReadPositionMessage{{worker_index_, face_id}, {message.begin(), message.end()}});
   }
 }
 
 void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const ReadPositionMessage& reply) {
-  faces_.send_message(reply.face.face_id, MessageChannel::kReadPosition, encode_key_message(reply.key));
+  faces_.send_message(reply.face.face_id, MessageChannel::kReadPosition, reply.bytes);
 }
 
 void ServingWorker::handle_forwarder_message(TimePoint now, const DemandReply& reply) {

@@ -27,10 +27,10 @@ struct MismatchNotice {
   GenerationKey key;
 };
 
-/// The start of a client's range, or the start that the forwarder suggests instead.
+/// A client's request, or the forwarder's answer.
 struct ReadPositionMessage {
   WorkerFaceId face;
-  GenerationKey key;
+  Bytes bytes;
 };
 
 struct DemandReply {

@@ -13,6 +13,7 @@
 
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
+#include "content/generation_set.hpp"
 #include "tables/content_set.hpp"
 #include "tables/reader_tracker.hpp"
 #include "wire/protocol.hpp"
@@ -62,7 +63,7 @@ class CacheIndex {
     position->second.insertion_number = insertion_count_++;
     samples_.add_item(*position);
     Content& content = contents_[key.content_id];
-    ++content.entry_count;
+    content.generations.add_range({key.index, key.index + 1});
     content.get_items(position->second.retention_class).add_item(*position);
     update_retention_class(content, *position);
   }
@@ -74,7 +75,8 @@ class CacheIndex {
     samples_.remove_entry(node.mapped());
     Content& content = contents_.at(node.key().content_id);
     content.get_items(node.mapped().retention_class).remove_entry(node.mapped());
-    if (--content.entry_count == 0) contents_.erase(node.key().content_id);
+    content.generations.remove_index(node.key().index);
+    if (content.generations.is_empty()) contents_.erase(node.key().content_id);
     return std::move(node.mapped().value);
   }
 
@@ -118,6 +120,9 @@ class CacheIndex {
   }
 
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return contents_.contains(content_id); }
+  [[nodiscard]] GenerationSet get_generations(const ContentId& content_id) const {
+    return has_content(content_id) ? contents_.at(content_id).generations : GenerationSet{};
+  }
   [[nodiscard]] size_t get_size() const { return entries_.size(); }
 
  private:
@@ -152,7 +157,7 @@ class CacheIndex {
   };
 
   struct Content {
-    size_t entry_count = 0;
+    GenerationSet generations;
     std::array<ItemSet<&Entry::class_index>, 4> items_by_class;
 
     auto& get_items(RetentionClass retention_class) {

@@ -65,6 +65,9 @@ class ContentStore {
   }
   [[nodiscard]] ContentSet list_contents() const { return index_.list_contents(); }
   [[nodiscard]] bool has_content(const ContentId& content_id) const { return index_.has_content(content_id); }
+  [[nodiscard]] GenerationSet get_generations(const ContentId& content_id) const {
+    return index_.get_generations(content_id);
+  }
   void set_retention_classifier(RetentionClassifier classify_key) {
     index_.set_retention_classifier(std::move(classify_key));
   }

@@ -55,7 +55,8 @@ TEST(MoveTest, RequestLeavesAHopInStartupOnlyIfItsLinkIsSlow) {
                    .link = {.delivery_rate_pps = 10'000},
                    .smoothed_rtt = 200ms,
                    .window_slices = 3000};
-    GenerationFetch fetch;
+    ContentFetch content(std::make_shared<Manifest>());
+    GenerationFetch fetch{.content = &content};
     const RequestTable::Requests requests{{0, {.fetch = &fetch, .hop = &source, .remaining_total = 224}}};
     const auto list_hops = [&](const GenerationFetch& /*fetch*/) { return std::vector{&source, &target}; };
     EXPECT_EQ(select_requests_to_move(TimePoint{}, requests, list_hops).empty(), link_rate_pps > 300);
@@ -74,8 +75,10 @@ TEST(FillingTest, IdleLinkToASaturatedParentDoesNotFill) {
 
 TEST_F(UrgentBacklogTest, NewestRequestsMoveUntilWindowIsFull) {
   std::vector<GenerationFetch> fetches(kRequestCount);
+  ContentFetch content(std::make_shared<Manifest>());
   RequestTable::Requests requests;
   for (uint64_t tag = 0; tag < kRequestCount; ++tag) {
+    fetches[tag].content = &content;
     requests[tag] = {
         .fetch = &fetches[tag], .hop = &busy_hop_, .remaining_total = kRequestSlices, .is_urgent = true};
   }

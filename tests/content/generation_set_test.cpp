@@ -9,6 +9,32 @@
 namespace rankcast {
 namespace {
 
+TEST(GenerationSetTest, RemovalsAndSetOperationsMatchTheirDefinitions) {
+  constexpr GenerationIndex kCount = 40;
+  Random random(2);
+  for (int round = 0; round < 200; ++round) {
+    std::array<GenerationSet, 2> sets{GenerationSet{{0, kCount}}, GenerationSet{{0, kCount}}};
+    std::array<std::set<GenerationIndex>, 2> removed;
+    for (int step = 0; step < round; ++step) {
+      const auto index = static_cast<GenerationIndex>(random.sample_below(kCount));
+      sets[step % 2].remove_index(index);
+      removed[step % 2].insert(index);
+    }
+    GenerationSet difference;
+    GenerationSet intersection;
+    std::optional<GenerationIndex> next_member;
+    for (GenerationIndex index = kCount; index-- > 0;) {
+      if (!removed[0].contains(index)) {
+        (removed[1].contains(index) ? difference : intersection).add_range({index, index + 1});
+        next_member = index;
+      }
+      EXPECT_EQ(sets[0].find_next_member(index), next_member);
+    }
+    EXPECT_EQ(sets[0].subtract_set(sets[1]), difference);
+    EXPECT_EQ(sets[0].intersect_set(sets[1]), intersection);
+  }
+}
+
 TEST(GenerationSetTest, MatchesASetOfIndexesAndSurvivesItsEncoding) {
   Random random(1);
   GenerationSet generations;

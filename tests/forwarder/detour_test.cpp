@@ -313,5 +313,18 @@ TEST_P(LateReaderTest, JoinsThePassOfAnEarlierOne) {
 INSTANTIATE_TEST_SUITE_P(Sizes, LateReaderTest,
                          testing::Values(LateReaderCase{512, 200, 1.55}, LateReaderCase{256, 100, 1.62}));
 
+TEST_F(RouterNetworkTest, LateReadersJoinThePassesOfContentsThatFitTheCacheOnlyAlone) {
+  const std::vector<std::string> names{"/test/title0", "/test/title1", "/test/title2"};
+  const testbed::LinkParameters link = make_symmetric_link(100, 10ms);
+  const TestRouter& router =
+      add_router({{add_origin(256, names)}}, {.cache_size_bytes = 270 * kGenerationBytes});
+  for (int wave = 0; wave < 2; ++wave) {
+    for (const std::string& name : names) add_client({{router.host, link}}, name);
+    network.run_for(3500ms);  // 60% of a fetch.
+  }
+  complete_fetches();
+  EXPECT_LE(count_copies(router.links), 3 * 1.65);  // Ascending reads cost 3 * 1.92.
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -1,0 +1,143 @@
+#include "forwarder/availability_service.hpp"
+
+#include "consumer/availability_message.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr size_t kMaxContentCount = 256;
+constexpr size_t kMissesPerPosition = 64;
+
+/// Readers that have missed nothing for this long have finished.
+constexpr Duration kReaderLifetime = 5s;
+
+/// All consoles that ask within this time get the same set.
+constexpr Duration kAnswerLifetime = 50ms;
+
+constexpr size_t kSlicesPerEvaluation = 4 * kGenerationSize * kStripeCount;
+
+/// Consoles that take equal coded shares of the same generations use 93% or more.
+constexpr double kMinUsedFraction = 0.85;
+
+/// Two consoles that start together can request different generations for two evaluations, and then agree.
+/// Each further console makes that less likely.
+constexpr size_t kMinDivergenceScore = 4;
+
+/// A shorter run would cost a hard disk more time for the seek than for the write.
+constexpr GenerationIndex kMinRunLength = 4;
+
+GenerationSet select_long_ranges(const GenerationSet& generations, GenerationIndex min_length) {
+  const auto get_length = [](GenerationRange range) { return range.end - range.begin; };
+  std::vector<GenerationRange> ranges = generations.get_ranges();
+  std::erase_if(ranges, [&](GenerationRange range) { return get_length(range) < min_length; });
+  std::ranges::stable_sort(ranges, std::greater{}, get_length);
+  GenerationSet selection;
+  selection.add_ranges(std::span(ranges).first(std::min(ranges.size(), kMaxAvailableRangeCount)));
+  return selection;
+}
+
+GenerationSet list_pending_generations(const Pit& pit, const ContentId& content_id) {
+  GenerationSet generations;
+  const Pit::EntryMap& entries = pit.get_entries();
+  for (auto entry = entries.lower_bound({content_id, 0});
+       entry != entries.end() && entry->first.content_id == content_id; ++entry) {
+    const GenerationIndex index = entry->first.index;
+    if (!entry->second.get_demands().empty()) generations.add_range({index, index + 1});
+  }
+  return generations;
+}
+
+}  // namespace
+
+bool AvailabilityService::Content::has_divergent_readers() const {
+  return divergence_score >= kMinDivergenceScore;
+}
+
+void AvailabilityService::record_miss(TimePoint now, const GenerationKey& key, const PitEntry& entry) {
+  const uint64_t size_bytes = entry.get_manifest()->size_bytes;
+  if (entry.is_hash_page() || size_bytes < Consumer::kMinRotatedRange * kGenerationBytes) return;
+  Content& content = contents_[key.content_id];
+  content.size_bytes = size_bytes;
+  content.miss_time = now;
+  content.missed_indexes.push_back(key.index);
+  if (content.missed_indexes.size() > kMissesPerPosition) content.missed_indexes.pop_front();
+  if (contents_.size() > kMaxContentCount)
+    contents_.erase(
+        std::ranges::min_element(contents_, {}, [](const auto& item) { return item.second.miss_time; }));
+}
+
+void AvailabilityService::record_arrival(TimePoint now, const GenerationKey& key, const PitEntry& entry,
+                                         const StripeCounts& ranks) {
+  const auto item = contents_.find(key.content_id);
+  if (item == contents_.end()) return;
+  Content& content = item->second;
+  content.miss_time = now;
+  const size_t client_count = context_->get_client_weight(key.content_id);
+  if (content.has_divergent_readers() || client_count < 2 ||
+      !consumer_->get_upstream_status(key.content_id).has_backlog)
+    return;
+  const auto& earlier_source = entry.get_partial_source();
+  const size_t slice_count =
+      sum_counts(ranks) -
+      std::min(sum_counts(ranks), earlier_source ? sum_counts(earlier_source->get_ranks()) : 0);
+  content.fetched_slice_count += slice_count;
+  content.offered_slice_count += slice_count * client_count;
+  for (const auto& [id, pending] : entry.get_demands()) {
+    if (pending.demand.client_address)
+      content.used_slice_count += std::min(slice_count, sum_counts(pending.demand.interest.counts));
+  }
+  if (content.fetched_slice_count < kSlicesPerEvaluation) return;
+  const bool is_divergent = static_cast<double>(content.used_slice_count) <
+                            kMinUsedFraction * static_cast<double>(content.offered_slice_count);
+  content.divergence_score = is_divergent ? content.divergence_score + client_count - 1 : 0;
+  content.fetched_slice_count = content.offered_slice_count = content.used_slice_count = 0;
+}
+
+std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan request) {
+  using Kind = AvailabilityMessage::Kind;
+  const std::optional<AvailabilityMessage> message = parse_availability_message(request);
+  if (!message) return std::nullopt;
+  std::erase_if(contents_, [now](const auto& item) { return now > item.second.miss_time + kReaderLifetime; });
+  const auto item = contents_.find(message->key.content_id);
+  if (message->kind == Kind::kPosition && item != contents_.end())
+    return propose_position(message->key, item->second);
+  if (message->kind != Kind::kQuery) return std::nullopt;
+  if (item == contents_.end()) return encode_availability_message({message->key, Kind::kAnyOrder});
+  auto& [content_id, content] = *item;
+  if (now >= content.answer_expiry_time) {
+    content.answer = encode_availability_message(make_answer(content_id, content));
+    content.answer_expiry_time = now + kAnswerLifetime;
+  }
+  return content.answer;
+}
+
+bool AvailabilityService::is_cache_scarce() const {
+  uint64_t size_bytes = 0;
+  for (const auto& [content_id, content] : contents_) size_bytes += content.size_bytes;
+  return size_bytes > context_->get_cache_size();
+}
+
+AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id,
+                                                     const Content& content) const {
+  if (!content.has_divergent_readers() && !is_cache_scarce())
+    return {{content_id, 0}, AvailabilityMessage::Kind::kAnyOrder};
+  return {.key = {content_id, 0},
+          .kind = AvailabilityMessage::Kind::kAvailability,
+          .cached = select_long_ranges(context_->list_cached_generations(content_id), kMinRunLength),
+          .pending = select_long_ranges(list_pending_generations(*pit_, content_id), 1),
+          .upstream_latency = consumer_->get_upstream_status(content_id).max_latency};
+}
+
+std::optional<Bytes> AvailabilityService::propose_position(const GenerationKey& start,
+                                                           const Content& content) const {
+  if (!is_cache_scarce()) return std::nullopt;
+  // A reader that has just begun does not move the median.
+  std::deque<GenerationIndex> indexes = content.missed_indexes;
+  std::ranges::sort(indexes);
+  const GenerationIndex index = indexes[indexes.size() / 2];
+  // A reader that is closer behind finds its generations cached.
+  if (index < start.index + (context_->get_cache_size() / kGenerationBytes / 4)) return std::nullopt;
+  return encode_availability_message({{start.content_id, index}});
+}
+
+}  // namespace rankcast

@@ -1,0 +1,69 @@
+// Consoles request first what a router with a scarce cache or uplink has, or is fetching.
+#include "consumer/availability_message.hpp"
+#include "tests/forwarder/router_network.hpp"
+#include "wire/key_message.hpp"
+
+namespace rankcast {
+namespace {
+
+using testbed::make_symmetric_link;
+
+using RequestOrderTest = RouterNetworkTest;
+
+TEST_F(RequestOrderTest, SlowConsolesShareThePassesOfFastOnes) {
+  const TestRouter& router = add_router({{add_origin(512)}}, {.cache_size_bytes = 128 * kGenerationBytes});
+  for (const double rate_mbps : {50, 70, 100})
+    add_client({{router.host, make_symmetric_link(rate_mbps, 10ms)}});
+  for (int pass = 0; pass < 4; ++pass) {
+    add_client({{router.host, make_symmetric_link(200, 10ms)}});
+    network.run_for(5700ms);  // The fetch of one such console.
+  }
+  complete_fetches(1s);
+  EXPECT_LE(count_copies(router.links), 4);
+}
+
+TEST_F(RequestOrderTest, ScatteredConsolesShareTheUplinkAfterAColdRestart) {
+  TestRouter& router = add_router({{add_origin(400), make_symmetric_link(60, 20ms)}});
+  for (int count = 0; count < 6; ++count) {
+    add_client({{router.host, kAccessLink}});
+    network.run_for(2500ms);
+  }
+  restart_router(router);
+  complete_fetches(18s);  // The last console has 15.2 s left on its access link.
+}
+
+TEST_F(RequestOrderTest, ThinUplinksAddUpForConsolesWithDifferentShares) {
+  const Uplink uplink{add_router({{add_origin(400)}}).host, make_symmetric_link(20, 20ms)};
+  const testbed::HostId left = add_router({uplink}).host;
+  const testbed::HostId right = add_router({uplink}).host;
+  network.run_for(1s);
+  const TestClient& fast_client = add_client({{left, kAccessLink}, {right, kAccessLink}});
+  add_client({{left, kAccessLink}, {right, make_symmetric_link(3, 20ms)}});
+  add_client({{right, kAccessLink}});
+  // Both uplinks need 22 s, and one 44 s.
+  EXPECT_TRUE(network.run_until([&] { return fast_client.node->get_result().has_value(); }, 26s));
+  complete_fetches();
+  EXPECT_LT(get_rank_waste(fast_client), 0.005);
+}
+
+TEST(AvailabilityMessageTest, SurvivesItsEncodingAndStaysAKeyMessage) {
+  const AvailabilityMessage message{.key = {{{7}}, 0},
+                                    .kind = AvailabilityMessage::Kind::kAvailability,
+                                    .cached = {{3, 9}, {20, 40}},
+                                    .pending = {{40, 44}},
+                                    .upstream_latency = 30ms};
+  const Bytes bytes = encode_availability_message(message);
+  EXPECT_EQ(parse_availability_message(bytes), message);
+  EXPECT_EQ(parse_key_message(bytes), message.key);
+  EXPECT_EQ(parse_availability_message(encode_key_message(message.key)), AvailabilityMessage{message.key});
+}
+
+TEST(AvailabilityMessageTest, TooManyRangesAreInvalid) {
+  AvailabilityMessage message{.kind = AvailabilityMessage::Kind::kAvailability};
+  for (GenerationIndex count = 0; count <= kMaxAvailableRangeCount; ++count)
+    message.pending.add_range({2 * count, (2 * count) + 1});
+  EXPECT_FALSE(parse_availability_message(encode_availability_message(message)));
+}
+
+}  // namespace
+}  // namespace rankcast
