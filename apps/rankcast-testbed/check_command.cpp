@@ -8,6 +8,7 @@
 
 #include "apps/rankcast-testbed/commands.hpp"
 #include "cli/output.hpp"
+#include "io/cgroups.hpp"
 #include "testbed/checker/checker.hpp"
 #include "testbed/checker/random_scenarios.hpp"
 #include "testbed/network/parallel_loop.hpp"
@@ -24,7 +25,7 @@ struct CheckArguments {
   uint64_t first_seed = 0;
   size_t seed_count = 100;
   size_t timing_count = 1;
-  size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  size_t thread_count = count_usable_cpus();
   std::string selected_scenario;  ///< Empty selects all.
   std::string printed_scenario;
 };

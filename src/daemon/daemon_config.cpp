@@ -10,6 +10,7 @@
 #include "daemon/peer_resolver.hpp"
 #include "forwarder/disk_cache.hpp"
 #include "forwarder/router.hpp"
+#include "io/cgroups.hpp"
 #include "runtime/address_resolution.hpp"
 
 namespace rankcast {
@@ -146,6 +147,11 @@ Result<IpPrefix> parse_ip_prefix(std::string_view text) {
                     trim_text(text), prefix.to_string());
 }
 
+Result<size_t> parse_worker_count(std::string_view text) {
+  if (to_lowercase(trim_text(text)) == "auto") return std::min(count_usable_cpus(), kMaxRouterWorkers);
+  return make_integer_parser<size_t>(1, kMaxRouterWorkers)(text);
+}
+
 Result<spdlog::level::level_enum> parse_log_level(std::string_view text) {
   const spdlog::level::level_enum level = spdlog::level::from_str(to_lowercase(trim_text(text)));
   if (level <= spdlog::level::err) return level;
@@ -229,7 +235,7 @@ void read_state_directory(SettingsReader& reader, const DaemonArguments& argumen
 void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("cache-size", options.cache_size_bytes,
                     make_size_parser(kMinCacheSizeBytes, kMaxCacheSizeBytes));
-  reader.read_value("threads", options.worker_count, make_integer_parser<size_t>(1, kMaxRouterWorkers));
+  reader.read_value("threads", options.worker_count, parse_worker_count);
   reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
   reader.read_value("service", options.service_policy, parse_service_policy);
   reader.read_value("public-address", options.discovery.public_address, resolve_public_address);

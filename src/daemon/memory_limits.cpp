@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "forwarder/disk_cache.hpp"
+#include "io/cgroups.hpp"
 
 namespace rankcast {
 namespace {
@@ -32,17 +33,6 @@ constexpr uint64_t kDiskThreadStackBytes = 128 * kMebibyte;
 /// The reserves are upper bounds, so a router under a lower limit still tries with this cache.
 constexpr uint64_t kMinFittedCacheBytes = 16 * kMebibyte;
 
-/// Returns the lowest value of `file_name` in `group` and its ancestors.
-uint64_t read_cgroup_limit(const std::filesystem::path& mount_point, std::filesystem::path group,
-                           const char* file_name) {
-  uint64_t limit_bytes = UINT64_MAX;
-  for (group = group.relative_path();; group = group.parent_path()) {
-    if (uint64_t value = 0; std::ifstream(mount_point / group / file_name) >> value)
-      limit_bytes = std::min(limit_bytes, value);
-    if (group.empty()) return limit_bytes;
-  }
-}
-
 uint64_t subtract_or_zero(uint64_t total, uint64_t part) { return total - std::min(total, part); }
 
 }  // namespace
@@ -50,18 +40,10 @@ uint64_t subtract_or_zero(uint64_t total, uint64_t part) { return total - std::m
 MemoryLimits read_memory_limits(const std::filesystem::path& root_directory) {
   MemoryLimits limits{.resident_bytes =
                           static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE))};
-  const std::filesystem::path mount_point = root_directory / "sys/fs/cgroup";
-  std::ifstream groups(root_directory / "proc/self/cgroup");
-  for (std::string id, controllers, group; std::getline(groups, id, ':') &&
-                                           std::getline(groups, controllers, ':') &&
-                                           std::getline(groups, group);) {
-    uint64_t& limit_bytes = limits.resident_bytes;
-    if (controllers.empty()) {
-      limit_bytes = std::min({limit_bytes, read_cgroup_limit(mount_point, group, "memory.max"),
-                              read_cgroup_limit(mount_point, group, "memory.high")});
-    } else if (controllers == "memory") {
-      limit_bytes =
-          std::min(limit_bytes, read_cgroup_limit(mount_point / controllers, group, "memory.limit_in_bytes"));
+  for (const std::filesystem::path& directory : list_cgroup_directories("memory", root_directory)) {
+    for (const char* file_name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      if (uint64_t limit_bytes = 0; std::ifstream(directory / file_name) >> limit_bytes)
+        limits.resident_bytes = std::min(limits.resident_bytes, limit_bytes);
     }
   }
   for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {

@@ -12,6 +12,7 @@
 #include "daemon/daemon_runner.hpp"
 #include "daemon/memory_limits.hpp"
 #include "forwarder/router.hpp"
+#include "io/cgroups.hpp"
 #include "io/system.hpp"
 
 namespace rankcast {
@@ -137,6 +138,10 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
   const auto create_service = [&](const DaemonContext& context) -> Result<std::unique_ptr<DaemonService>> {
     RouterOptions options = make_router_options(context);
     if (modify_options) modify_options(options);
+    if (const size_t cpu_count = count_usable_cpus(); options.worker_count > cpu_count) {
+      spdlog::warn("--threads is {}, but the CPU affinity and quota allow only {}; use --threads auto",
+                   options.worker_count, cpu_count);
+    }
     Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
     add_receive_threads(context, options.worker_count);

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "config/key_files.hpp"
+#include "io/cgroups.hpp"
 #include "io/posix_file_system.hpp"
 #include "packer/portable_names.hpp"
 #include "packer/rollback_packer.hpp"
@@ -14,8 +15,6 @@
 
 namespace rankcast {
 namespace {
-
-size_t get_pack_thread_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
 
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
                                 PackProgress& progress) {
@@ -125,7 +124,7 @@ class RollbackPacker {
     const auto file = get_or_throw(file_system_->open_file(path, OpenMode::kReadWriteOrCreate));
     rollbacks_.push_back(
         {target.get_manifest().name,
-         get_or_throw(pack_rollback(source, index, target, get_pack_thread_count(), *file, *progress_)), path,
+         get_or_throw(pack_rollback(source, index, target, count_usable_cpus(), *file, *progress_)), path,
          source_timestamp});
   }
 
@@ -149,7 +148,7 @@ class RollbackPacker {
 BaseVersion fetch_version(FileSystem& file_system, const std::filesystem::path& temporary_directory,
                           PackProgress& progress, BaseOptions options, size_t index) {
   options.temporary_path = temporary_directory / fmt::format("base-{}", index);
-  return get_or_throw(BaseVersion::fetch(file_system, std::move(options), get_pack_thread_count(), progress));
+  return get_or_throw(BaseVersion::fetch(file_system, std::move(options), count_usable_cpus(), progress));
 }
 
 struct FetchedBases {
@@ -214,7 +213,7 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
                         PackProgress& progress, PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
-  PackOptions pack_options{.thread_count = get_pack_thread_count()};
+  PackOptions pack_options{.thread_count = count_usable_cpus()};
   pack_options.compression_level = arguments.compression_level.value_or(pack_options.compression_level);
   const auto fetch_base =
       std::bind_front(fetch_version, std::ref(file_system), temporary_directory, std::ref(progress));
@@ -301,7 +300,7 @@ std::optional<PackedSource> match_plain_file(const Manifest& manifest,
   if (std::filesystem::file_size(source_path, error) != manifest.size_bytes) return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
   const SourceTree source =
-      get_or_throw(read_source_tree(file_system, source_path, get_pack_thread_count(), progress));
+      get_or_throw(read_source_tree(file_system, source_path, count_usable_cpus(), progress));
   if (source.file_hash != manifest.content_hash) return std::nullopt;
   return PackedSource{summarize_tree(source.files, source.file_hash), manifest.size_bytes};
 }
@@ -354,7 +353,7 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
                           statement->get_name(), statement->priority);
     return std::nullopt;
   }
-  SourceTree source = get_or_throw(read_source_tree(file_system, options.source_path, get_pack_thread_count(),
+  SourceTree source = get_or_throw(read_source_tree(file_system, options.source_path, count_usable_cpus(),
                                                     progress, arguments.excluded_patterns));
   if (source.file_hash != index.file_hash ||
       (!source.file_hash && encode_tree_index({source.files}) != encode_tree_index({index.files})))

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "io/cgroups.hpp"
 #include "io/temporary_directory.hpp"
 
 namespace rankcast {
@@ -120,6 +121,8 @@ TEST_F(DaemonConfigTest, RejectsDeeplyNestedKeys) {
 }
 
 TEST_F(DaemonConfigTest, ListsTheChangedKeysThatNeedARestart) {
+  EXPECT_EQ(load_config("threads = ' Auto '").value().router.worker_count,
+            std::min<size_t>(count_usable_cpus(), 64));
   const DaemonConfig running = load_config("threads = 2\npeer = 'a.test:1'").value();
   const DaemonConfig reloaded = load_config("cache-size = '1GB'\npeer = 'b.test:1'").value();
   EXPECT_THAT(list_keys_needing_restart(running, reloaded), ElementsAre("cache-size", "threads"));
