@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "forwarder/disk_cache_format.hpp"
+#include "wire/crc32c.hpp"
 
 namespace rankcast {
 namespace {
@@ -37,15 +38,22 @@ Result<> prepare_index_file(File& file, const std::filesystem::path& path) {
   return file.write_at(0, encode_disk_header());
 }
 
-/// Returns nullptr if the slot does not hold bytes with `expected_hash`.
-Result<GenerationPointer> read_slot(File& file, uint64_t slot_index, std::shared_ptr<Generation> generation,
-                                    const Digest& expected_hash) {
+struct SlotContents {
+  GenerationPointer generation;          ///< nullptr if the slot has other bytes.
+  std::optional<uint32_t> new_checksum;  ///< Set if the read has computed the hash.
+};
+
+/// The hash decides unless `verified_checksum` is set and matches. SHA-256 costs as much as sending the
+/// bytes.
+Result<SlotContents> read_slot(File& file, uint64_t slot_index, std::shared_ptr<Generation> generation,
+                               const Digest& expected_hash, std::optional<uint32_t> verified_checksum) {
   const auto size_bytes = file.read_at(slot_index * kGenerationBytes, generation->get_mutable_bytes());
   RANKCAST_RETURN_IF_ERROR(size_bytes);
-  if (*size_bytes != generation->get_size() || compute_sha256(generation->get_bytes()) != expected_hash) {
-    return nullptr;
-  }
-  return generation;
+  if (*size_bytes != generation->get_size()) return SlotContents{};
+  const uint32_t checksum = compute_crc32c(generation->get_bytes(), UINT32_MAX);
+  if (checksum == verified_checksum) return SlotContents{std::move(generation)};
+  if (compute_sha256(generation->get_bytes()) != expected_hash) return SlotContents{};
+  return SlotContents{std::move(generation), checksum};
 }
 
 }  // namespace
@@ -55,7 +63,9 @@ DiskCache::DiskCache(const DiskCacheOptions& options, ContentStore& store, uint6
       slot_count_(options.capacity_bytes / kGenerationBytes),
       max_pending_writes_(store.get_budget().get_capacity_bytes() / 4 / kGenerationBytes),
       index_charge_(store.get_budget().charge_bytes(slot_count_ * kIndexBytesPerSlot)),
-      index_(store.get_readers(), seed) {}
+      index_(store.get_readers(), seed) {
+  index_.reserve_entries(slot_count_);
+}
 
 uint64_t DiskCache::get_min_cache_size(const DiskCacheOptions& options) {
   return 4 * (options.capacity_bytes / kGenerationBytes) * kIndexBytesPerSlot;
@@ -117,7 +127,7 @@ Result<> DiskCache::load_index() {
     const auto key =
         parse_slot_record(ByteSpan(records).subspan(record_index * kSlotRecordBytes, kSlotRecordBytes));
     if (key && !has_generation(*key)) {
-      index_.insert_value(*key, slot_index);
+      index_.insert_value(*key, {slot_index});
     } else if (uint64_t{slot_index} * kGenerationBytes < data_status->size_bytes) {
       unerased_slots_.push_back(slot_index);  // A crash can have left bytes without a record.
     } else {
@@ -130,17 +140,21 @@ Result<> DiskCache::load_index() {
 
 void DiskCache::read_generation(TimePoint start_time, const GenerationKey& key, size_t size_bytes,
                                 const Digest& expected_hash, ReadHandler handler) {
-  const SlotIndex slot_index = *index_.access_value(key);
+  const Slot slot = *index_.access_value(key);
+  const SlotIndex slot_index = slot.index;
+  const auto checksum = slot.checksum == kNoChecksum ? std::nullopt : std::optional(slot.checksum);
   TaskQueue& queue = queues_[slot_index % kQueueCount];
   queue.reads.push_back({start_time, std::move(handler)});
-  const auto result = std::make_shared<Result<GenerationPointer>>();
+  const auto result = std::make_shared<Result<SlotContents>>();
   executor_->submit_task(
       slot_index % kQueueCount,
       [result, file = size_bytes == kGenerationBytes ? direct_data_file_ : data_file_, slot_index,
-       buffer = Generation::allocate(size_bytes),
-       expected_hash]() mutable { *result = read_slot(*file, slot_index, std::move(buffer), expected_hash); },
+       buffer = Generation::allocate(size_bytes), expected_hash, checksum]() mutable {
+        *result = read_slot(*file, slot_index, std::move(buffer), expected_hash, checksum);
+      },
       [this, result, key, &queue](TimePoint now) {
-        GenerationPointer generation = result->value_or(nullptr);
+        auto [generation, new_checksum] = result->value_or(SlotContents{});
+        if (new_checksum) set_checksum(key, *new_checksum);
         if (!*result) {
           record_io_error(result->error());
         } else {
@@ -149,6 +163,10 @@ void DiskCache::read_generation(TimePoint start_time, const GenerationKey& key, 
         if (!generation) remove_generation(key);
         finish_read(now, queue, std::move(generation));
       });
+}
+
+void DiskCache::set_checksum(const GenerationKey& key, uint32_t checksum) {
+  if (Slot* slot = index_.find_mutable_value(key)) slot->checksum = checksum;
 }
 
 void DiskCache::finish_read(TimePoint now, TaskQueue& queue, GenerationPointer generation) {
@@ -190,13 +208,13 @@ void DiskCache::expire_reads(TimePoint now) {
 }
 
 void DiskCache::write_generation(const GenerationKey& key, const GenerationPointer& generation) {
-  if (has_generation(key)) return;
+  if (has_generation(key) || index_.is_withdrawn(key.content_id)) return;
   if (get_free_write_count() == 0) {
     ++skipped_write_count_;
     return;
   }
   const SlotIndex slot_index = allocate_slot();
-  index_.insert_value(key, slot_index);
+  index_.insert_value(key, {slot_index});
   const auto result = std::make_shared<Result<>>();
   executor_->submit_task(
       slot_index % kQueueCount,
@@ -235,15 +253,14 @@ Result<> DiskCache::write_record(SlotIndex slot_index, const std::optional<Gener
 
 DiskCache::SlotIndex DiskCache::allocate_slot() {
   std::vector<SlotIndex>& slots = unerased_slots_.empty() ? free_slots_ : unerased_slots_;
-  if (slots.empty()) return *index_.remove_value(*index_.select_victim([](SlotIndex) { return true; }));
+  if (slots.empty()) return index_.remove_value(*index_.select_victim([](Slot) { return true; }))->index;
   const SlotIndex slot_index = slots.back();
   slots.pop_back();
   return slot_index;
 }
 
 void DiskCache::remove_generation(const GenerationKey& key) {
-  if (const std::optional<SlotIndex> slot_index = index_.remove_value(key))
-    unerased_slots_.push_back(*slot_index);
+  if (const std::optional<Slot> slot = index_.remove_value(key)) unerased_slots_.push_back(slot->index);
 }
 
 void DiskCache::erase_next_slot() {
@@ -260,8 +277,9 @@ void DiskCache::erase_next_slot() {
       });
 }
 
-void DiskCache::remove_contents(const ContentSet& content_ids) {
-  for (const GenerationKey& key : index_.list_keys(content_ids)) remove_generation(key);
+bool DiskCache::remove_withdrawn_generations() {
+  for (const GenerationKey& key : index_.list_withdrawn_keys()) remove_generation(key);
+  return index_.count_withdrawn_keys() > 0;
 }
 
 void DiskCache::record_io_error(const Error& error) {

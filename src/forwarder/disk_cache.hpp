@@ -25,9 +25,13 @@ class DiskCache {
     return index_.find_value(key) != nullptr;
   }
 
-  /// Reads a generation that has_generation() reports, and removes it unless it has `expected_hash`.
+  /// Reads a generation that has_generation() reports, and removes it unless it has `expected_hash`. After
+  /// one such read, later ones compare a checksum of those bytes instead.
   void read_generation(TimePoint start_time, const GenerationKey& key, size_t size_bytes,
                        const Digest& expected_hash, ReadHandler handler);
+
+  /// Makes the next read of the generation compute its hash again.
+  void forget_checksum(const GenerationKey& key) { set_checksum(key, kNoChecksum); }
 
   /// Calls the handlers of the reads that have timed out. Their generations stay.
   void expire_reads(TimePoint now);
@@ -39,8 +43,12 @@ class DiskCache {
   /// Does nothing if the generation is present or get_free_write_count() is 0.
   void write_generation(const GenerationKey& key, const GenerationPointer& generation);
 
-  /// The generations are absent at once. Later calls of erase_next_slot() erase their bytes.
-  void remove_contents(const ContentSet& content_ids);
+  /// The generations are absent at once. Later calls of remove_withdrawn_generations() free their slots, and
+  /// those of erase_next_slot() erase their bytes.
+  void remove_contents(const ContentSet& content_ids) { index_.withdraw_contents(content_ids); }
+
+  /// Frees one batch. Returns whether more remain.
+  bool remove_withdrawn_generations();
   void remove_generation(const GenerationKey& key);
   [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
     return index_.list_keys(content_ids);
@@ -71,6 +79,12 @@ class DiskCache {
 
  private:
   using SlotIndex = uint32_t;
+  static constexpr uint32_t kNoChecksum = 0;
+
+  struct Slot {
+    SlotIndex index = 0;
+    uint32_t checksum = kNoChecksum;  ///< The CRC-32C of bytes that had the signed hash. Never stored.
+  };
 
   /// All operations on a slot use one executor queue, so a read never overtakes the write before it.
   static constexpr size_t kQueueCount = 16;
@@ -94,8 +108,9 @@ class DiskCache {
   Result<> open_files(const DiskCacheOptions& options);
   Result<> load_index();
   SlotIndex allocate_slot();
+  void set_checksum(const GenerationKey& key, uint32_t checksum);
   [[nodiscard]] size_t get_pending_erasure_count() const {
-    return unerased_slots_.size() + (is_erasing_ ? 1 : 0);
+    return index_.count_withdrawn_keys() + unerased_slots_.size() + (is_erasing_ ? 1 : 0);
   }
   void record_io_error(const Error& error);
 
@@ -112,7 +127,7 @@ class DiskCache {
   std::shared_ptr<File> data_file_;
   std::shared_ptr<File>
       direct_data_file_;  ///< Reads whole slots without the page cache (journal/disk-tier.md).
-  CacheIndex<SlotIndex> index_;
+  CacheIndex<Slot> index_;
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> unerased_slots_;  ///< Unused, but they can still hold bytes of a content.
   bool is_erasing_ = false;

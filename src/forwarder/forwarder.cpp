@@ -33,7 +33,9 @@ TimePoint Forwarder::poll(TimePoint now) {
   TimePoint deadline = routing_.poll(now);
   cancel_transfers(now,
                    revocations_.erase_revoked_contents(now, !record_file_ || record_file_->is_covered()));
+  if (store_->remove_withdrawn_generations()) deadline = now;
   if (disk_cache_ != nullptr) {
+    if (disk_cache_->remove_withdrawn_generations()) deadline = now;
     disk_cache_->expire_reads(now);
     disk_cache_->erase_next_slot();
   }
@@ -66,6 +68,7 @@ void Forwarder::handle_worker_message(TimePoint now, const DirectoryMessage& req
 
 void Forwarder::handle_worker_message(TimePoint now, const MismatchNotice& notice) {
   misses_.verify_partial_result(notice.key);
+  if (disk_cache_ != nullptr) disk_cache_->forget_checksum(notice.key);
   if (faces_->get_options().hooks.payload_mode == PayloadMode::kOmitted ||
       !store_->find_generation(0, notice.key))
     return;

@@ -43,20 +43,24 @@ class CacheIndex {
 
   [[nodiscard]] const Value* find_value(const GenerationKey& key) const {
     const auto found = entries_.find(key);
-    return found == entries_.end() ? nullptr : &found->second.value;
+    return found == entries_.end() || is_withdrawn(key.content_id) ? nullptr : &found->second.value;
+  }
+  [[nodiscard]] Value* find_mutable_value(const GenerationKey& key) {
+    return const_cast<Value*>(find_value(key));
   }
 
   /// Like find_value(), but counts as a hit.
   [[nodiscard]] const Value* access_value(const GenerationKey& key, Role requester = Role::kRouter) const {
     const auto found = entries_.find(key);
-    if (found == entries_.end()) return nullptr;
+    if (found == entries_.end() || is_withdrawn(key.content_id)) return nullptr;
     found->second.access_count.fetch_add(1, std::memory_order_relaxed);
     if (requester == Role::kRouter) found->second.is_only_copy.store(false, std::memory_order_relaxed);
     return &found->second.value;
   }
 
-  /// Does nothing if `key` is present.
+  /// Does nothing if `key` is present, or its content is withdrawn.
   void insert_value(const GenerationKey& key, Value value) {
+    if (is_withdrawn(key.content_id)) return;
     const auto [position, is_new] = entries_.try_emplace(key);
     if (!is_new) return;
     position->second.value = std::move(value);
@@ -76,7 +80,10 @@ class CacheIndex {
     Content& content = contents_.at(node.key().content_id);
     content.get_items(node.mapped().retention_class).remove_entry(node.mapped());
     content.generations.remove_index(node.key().index);
-    if (content.generations.is_empty()) contents_.erase(node.key().content_id);
+    if (content.generations.is_empty()) {
+      contents_.erase(node.key().content_id);
+      withdrawn_content_ids_.erase(node.key().content_id);
+    }
     return std::move(node.mapped().value);
   }
 
@@ -103,12 +110,41 @@ class CacheIndex {
     return static_cast<double>(evictable_count) / kSampleSize;
   }
 
-  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
+  /// Makes the contents' entries absent at once. Removing them takes time in proportion to their number, so
+  /// the owner does that in batches, with list_withdrawn_keys(). The withdrawal ends with the last entry.
+  void withdraw_contents(const ContentSet& content_ids) {
+    for (const ContentId& content_id : content_ids) {
+      if (contents_.contains(content_id)) withdrawn_content_ids_.insert(content_id);
+    }
+  }
+  [[nodiscard]] bool is_withdrawn(const ContentId& content_id) const {
+    return withdrawn_content_ids_.contains(content_id);
+  }
+
+  /// Returns the next batch, whose removal takes about 1 ms.
+  [[nodiscard]] std::vector<GenerationKey> list_withdrawn_keys() const {
+    return list_keys(withdrawn_content_ids_, kRemovalBatchSize);
+  }
+  [[nodiscard]] size_t count_withdrawn_keys() const {
+    size_t count = 0;
+    for (const ContentId& content_id : withdrawn_content_ids_) {
+      for (const auto& item_set : contents_.at(content_id).items_by_class) count += item_set.items.size();
+    }
+    return count;
+  }
+
+  [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids,
+                                                     size_t max_count = SIZE_MAX) const {
     std::vector<GenerationKey> keys;
-    if (std::ranges::none_of(content_ids, [&](const ContentId& id) { return contents_.contains(id); }))
-      return keys;
-    for (const Item* item : samples_.items) {
-      if (content_ids.contains(item->first.content_id)) keys.push_back(item->first);
+    for (const ContentId& content_id : content_ids) {
+      const auto content = contents_.find(content_id);
+      if (content == contents_.end()) continue;
+      for (const auto& item_set : content->second.items_by_class) {
+        for (const Item* item : item_set.items) {
+          if (keys.size() == max_count) return keys;
+          keys.push_back(item->first);
+        }
+      }
     }
     return keys;
   }
@@ -119,14 +155,23 @@ class CacheIndex {
     return content_ids;
   }
 
-  [[nodiscard]] bool has_content(const ContentId& content_id) const { return contents_.contains(content_id); }
+  [[nodiscard]] bool has_content(const ContentId& content_id) const {
+    return contents_.contains(content_id) && !is_withdrawn(content_id);
+  }
   [[nodiscard]] GenerationSet get_generations(const ContentId& content_id) const {
     return has_content(content_id) ? contents_.at(content_id).generations : GenerationSet{};
+  }
+
+  /// Prevents the pauses of a growing hash table.
+  void reserve_entries(size_t count) {
+    entries_.reserve(count);
+    samples_.items.reserve(count);
   }
   [[nodiscard]] size_t get_size() const { return entries_.size(); }
 
  private:
   static constexpr size_t kSampleSize = 32;
+  static constexpr size_t kRemovalBatchSize = 512;
 
   struct Entry {
     Value value{};
@@ -229,6 +274,7 @@ class CacheIndex {
   std::unordered_map<GenerationKey, Entry> entries_;
   ItemSet<&Entry::sample_index> samples_;  ///< Every entry.
   std::unordered_map<ContentId, Content> contents_;
+  ContentSet withdrawn_content_ids_;
   uint64_t insertion_count_ = 0;
   Random random_;
 };

@@ -81,7 +81,16 @@ void ContentStore::evict_pinned_generations() {
 }
 
 void ContentStore::remove_contents(const ContentSet& content_ids) {
-  for (const GenerationKey& key : index_.list_keys(content_ids)) remove_generation(key);
+  {
+    const auto locks = lock_readers();
+    index_.withdraw_contents(content_ids);
+  }
+  remove_withdrawn_generations();
+}
+
+bool ContentStore::remove_withdrawn_generations() {
+  for (const GenerationKey& key : index_.list_withdrawn_keys()) remove_generation(key);
+  return index_.count_withdrawn_keys() > 0;
 }
 
 std::vector<std::unique_lock<std::mutex>> ContentStore::lock_readers() {

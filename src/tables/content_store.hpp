@@ -59,7 +59,13 @@ class ContentStore {
 
   /// Evicts a quarter of the generations, pinned or not. Their memory returns when the faces release them.
   void evict_pinned_generations();
+
+  /// The generations are absent at once, and new ones are not cached until remove_withdrawn_generations()
+  /// has freed them all.
   void remove_contents(const ContentSet& content_ids);
+
+  /// Frees one batch. Returns whether more remain.
+  bool remove_withdrawn_generations();
   [[nodiscard]] std::vector<GenerationKey> list_keys(const ContentSet& content_ids) const {
     return index_.list_keys(content_ids);
   }

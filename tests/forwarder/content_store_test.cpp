@@ -119,5 +119,26 @@ TEST(ReaderTrackerTest, FindsNearestRecentReaderOfSameContent) {
   EXPECT_EQ(readers.find_reader_distance({.index = 71}), std::nullopt);
 }
 
+TEST_F(ContentStoreTest, LargeContentIsAbsentAtOnceAndFreedInBatches) {
+  constexpr GenerationIndex kCount = 3000;
+  const GenerationKey other_key{ContentId{{1}}, 0};
+  store.set_capacity((kCount + 1) * footprint_bytes);
+  store.insert_generation(other_key, Generation::allocate(kGenerationBytes, PayloadMode::kOmitted));
+  for (GenerationIndex index = 0; index < kCount; ++index) ASSERT_TRUE(insert_generation(index));
+
+  store.remove_contents({ContentId{}});
+  EXPECT_GT(store.get_generation_count(), kCount / 2);
+  EXPECT_FALSE(store.has_content({}));
+  EXPECT_TRUE(insert_generation(kCount));
+  for (GenerationIndex index = 0; index <= kCount; ++index) {
+    EXPECT_FALSE(store.find_generation(1, {.index = index}));
+    EXPECT_FALSE(store.has_generation({.index = index}));
+  }
+  while (store.remove_withdrawn_generations()) EXPECT_TRUE(store.has_generation(other_key));
+  EXPECT_EQ(store.get_generation_count(), 1);
+  insert_generation(0);
+  EXPECT_TRUE(store.find_generation(1, {.index = 0}));
+}
+
 }  // namespace
 }  // namespace rankcast

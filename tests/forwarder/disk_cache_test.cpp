@@ -2,6 +2,7 @@
 #include "forwarder/disk_cache_format.hpp"
 #include "forwarder/prefetch_node.hpp"
 #include "tests/forwarder/router_network.hpp"
+#include "wire/crc32c.hpp"
 
 namespace rankcast {
 namespace {
@@ -58,6 +59,42 @@ TEST_F(DiskCacheTest, RefetchesOnlyCorruptSlot) {
   EXPECT_LT(measure_fetch_copies(), 0.04);
   EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 1);
   EXPECT_LT(measure_fetch_copies(), 0.01);
+}
+
+/// Damages each slot in place, after reads have replaced its hash by a checksum.
+class VerifiedSlotTest : public DiskCacheTest {
+ public:
+  void damage_slots(ByteSpan difference) {
+    for (int count = 0; count < 3; ++count) measure_fetch_copies();
+    const auto file = router_disk.open_file(kDataPath, OpenMode::kReadWriteOrCreate).value();
+    for (uint64_t slot_index = 10; slot_index < 30; ++slot_index) {
+      Bytes bytes(difference.size());
+      ASSERT_TRUE(file->read_at(slot_index * kGenerationBytes, bytes));
+      std::ranges::transform(bytes, difference, bytes.begin(), std::bit_xor{});
+      ASSERT_TRUE(file->write_at(slot_index * kGenerationBytes, bytes));
+    }
+  }
+};
+
+TEST_F(VerifiedSlotTest, DamageNeverReachesAConsole) {
+  damage_slots(std::array<uint8_t, 1>{1});
+  const TestClient& client = add_client({{router.host, kAccessLink}});
+  complete_fetches();
+  EXPECT_EQ(client.node->get_counters().verification_failures, 0);
+  EXPECT_GT(router.get_metric("rankcast_disk_cache_corrupt_total"), 0);
+}
+
+TEST_F(VerifiedSlotTest, MismatchReportRevealsDamageThatKeepsTheChecksum) {
+  const std::array<uint8_t, 5> crc_polynomial{0xF1, 0x76, 0xEC, 0x05, 0x01};
+  ASSERT_EQ(compute_crc32c(crc_polynomial, 0), 0);
+  damage_slots(crc_polynomial);
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 0; index < 40; ++index) probe.report_mismatch(get_key(index));
+  network.run_for(500ms);
+  const TestClient& client = add_client({{router.host, kAccessLink}});
+  complete_fetches();
+  EXPECT_EQ(client.node->get_counters().verification_failures, 0);
+  EXPECT_GT(router.get_metric("rankcast_disk_cache_corrupt_total"), 0);
 }
 
 /// Holds all tasks until resume_tasks().
