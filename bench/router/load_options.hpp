@@ -38,6 +38,10 @@ struct LoadOptions {
     return client_count - std::llround(tcp_fraction * static_cast<double>(client_count));
   }
 
+  [[nodiscard]] double get_port_share_bps() const {
+    return port_rate_mbps > 0 ? port_rate_mbps * 1e6 / static_cast<double>(client_count) : INFINITY;
+  }
+
   [[nodiscard]] IpAddress get_client_address(size_t thread_index, size_t index_in_thread) const {
     const size_t network = has_external_links ? 10 : 127;
     return IpAddress::from_ipv4(static_cast<uint32_t>(

@@ -115,8 +115,7 @@ void add_load_options(CLI::App& app, LoadOptions& options) {
   app.add_option("--shared-mbps", options.shared_rate_mbps, "Adds one shared link per group")
       ->needs("--max-mbps");
   app.add_option("--group-size", options.group_size)->check(CLI::PositiveNumber);
-  app.add_option("--port-mbps", options.port_rate_mbps, "Adds a link that all UDP consoles share")
-      ->needs("--max-mbps");
+  app.add_option("--port-mbps", options.port_rate_mbps, "Limits the router's port")->needs("--max-mbps");
   app.add_flag("--external-links", options.has_external_links, "Runs behind access_links_benchmark");
   app.add_flag("!--dense", options.requests_source_segments, "Requests only random combinations");
   app.add_flag("--resolve", options.resolves_names, "Resolves each name before its first Interest");

@@ -47,8 +47,9 @@ void TcpLoadThread::open_next_face() {
   reader.open_face(
       NetworkPath{options->router_address, {}, socket_index}.copy_with_protocol(TransportProtocol::kTcp));
   readers_by_face_[reader.get_face_id()] = &reader;
-  if (options->access_links.is_emulated())
-    faces.set_receive_rate_limit(reader.get_face_id(), reader.get_capacity_bps() / 8 / kIpBytesPerSlice);
+  const double rate_bps = std::min(reader.get_capacity_bps(), options->get_port_share_bps());
+  if (std::isfinite(rate_bps))
+    faces.set_receive_rate_limit(reader.get_face_id(), rate_bps / 8 / kIpBytesPerSlice);
 }
 
 }  // namespace rankcast

@@ -1,5 +1,5 @@
 // All TCP consoles. Loopback has neither loss nor delay, so each face only limits its rate to that of its
-// access link, unless the links are external.
+// access link and to its share of the port, unless the links are external.
 #pragma once
 
 #include <map>

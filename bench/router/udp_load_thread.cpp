@@ -43,7 +43,9 @@ UdpLoadThread::UdpLoadThread(const LoadOptions& load_options, const PatternCatal
       uplink_packets_(get_current_time()) {
   send_batch_.set_socket(0, socket_.get_descriptor());
   if (options->port_rate_mbps > 0) {
-    const double rate_bps = options->port_rate_mbps * 1e6 / static_cast<double>(options->thread_count);
+    const double rate_bps = options->get_port_share_bps() *
+                            static_cast<double>(options->get_udp_client_count()) /
+                            static_cast<double>(options->thread_count);
     port_.emplace(testbed::DirectionParameters{.rate_bps = rate_bps, .buffer = kPortBuffer}, thread_index);
   }
   for (size_t index = thread_index; index < options->get_udp_client_count(); index += options->thread_count) {

@@ -11,6 +11,7 @@ constexpr double kMaxBurstSeconds = 0.014;
 constexpr double kSharedBurstSeconds = 0.0011;
 constexpr double kBurstJitterSeconds = 0.00027;
 constexpr double kMaxBurstPackets = 48;
+constexpr double kMinBufferSeconds = 0.005;
 
 /// Below this rate, pairs would leave phases of the probes without a packet.
 constexpr double kMinPairRatePps = 70;
@@ -78,6 +79,14 @@ double compute_min_burst_packets(const PathModel& model) {
                   kMaxGroupBurstIntervalSeconds * model.rate_pps);
 }
 
+// Only a busy sender uses it. The burst must fit the buffer of the slowest link, and only a queue shows that
+// a buffer exceeds the minimum.
+double compute_max_burst_packets(const PathModel& model) {
+  if (model.congestion_loss > kFullBufferLoss || model.get_unexpected_loss() > kFullBufferLoss) return 0;
+  const double buffer_s = std::clamp(model.mean_queue_delay_s, kMinBufferSeconds, kMaxBurstSeconds);
+  return std::min(buffer_s * model.link_rate_pps, kMaxBurstPackets);
+}
+
 double compute_window_packets(const PathModel& model, double pacing_rate_pps) {
   const bool has_sample = model.sample_duration_s > 0;
   // Only a rate that may be far too high needs a small window, which one loss burst can exhaust.
@@ -99,7 +108,8 @@ SendAllowance compute_send_allowance(const PathModel& model, double pacing_rate_
           .window_packets = static_cast<uint32_t>(compute_window_packets(model, pacing_rate_pps)),
           .burst_packets =
               static_cast<uint32_t>(std::max(compute_burst_packets(model), compute_min_burst_packets(model))),
-          .feedback_interval = from_seconds(model.get_feedback_interval_s())};
+          .feedback_interval = from_seconds(model.get_feedback_interval_s()),
+          .max_burst_packets = static_cast<uint32_t>(compute_max_burst_packets(model))};
 }
 
 ProbePlan compute_probe_plan(const PathModel& model, double pulse_s) {

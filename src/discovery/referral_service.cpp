@@ -87,8 +87,10 @@ WorkerLoad ReferralService::measure_load(TimePoint now) {
   const auto& get_cpu_time = router_->options.get_thread_cpu_time;
   const Duration cpu_time = get_cpu_time ? get_cpu_time() : Duration{};
   const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
-  return {to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
-          8 * static_cast<double>(egress_bytes) / interval_s};
+  // A thread that a CPU quota stops is the limit at a fraction of a core.
+  return {
+      std::max(to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s, faces_->get_load()),
+      8 * static_cast<double>(egress_bytes) / interval_s};
 }
 
 void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {

@@ -3,6 +3,7 @@
 
 #include "base/random.hpp"
 #include "congestion/rate_pool.hpp"
+#include "face/burst_scaler.hpp"
 #include "face/face_counters.hpp"
 #include "face/face_options.hpp"
 #include "face/pacer.hpp"
@@ -86,6 +87,7 @@ struct FaceContext {
   HmacContext hmac;
   FaceCounters counters;
   ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
+  BurstScaler burst_scaler;
   RatePool client_rate_pool;
   RatePool peer_rate_pool;
   std::vector<FaceListener*> listeners;

@@ -214,11 +214,14 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     if (table.context.counters.slices_sent >= slice_limit) break;
   }
   table.tcp_endpoint.finish_poll(sink);
-  if (table.context.has_notified_listeners) return now;
-  return is_blocked() ? kNoDeadline
-                      : std::min(table.registry.get_wake_time(now, kMaxFacesPerPoll),
-                                 table.tcp_endpoint.get_deadline());
+  const TimePoint deadline = is_blocked() ? kNoDeadline
+                                          : std::min(table.registry.get_wake_time(now, kMaxFacesPerPoll),
+                                                     table.tcp_endpoint.get_deadline());
+  table.context.burst_scaler.record_poll(now, deadline);
+  return table.context.has_notified_listeners ? now : deadline;
 }
+
+double FaceTable::get_load() const { return implementation_->context.burst_scaler.get_load(); }
 
 Duration FaceTable::get_max_input_delay() const { return Pacer::kMaxSlack; }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <optional>
 
 #include "base/node.hpp"
 #include "wire/congestion_report.hpp"
@@ -23,10 +23,6 @@ class Pacer {
     const bool is_first_rate = rate_pps_ == 0;
     rate_pps_ = std::max(rate_pps, 1.0);
 
-    if (now < overload_end_time_)
-      burst_packets =
-          std::max(burst_packets, static_cast<size_t>(rate_pps_ * to_seconds(kOverloadBurstDuration)));
-
     // The next burst keeps its time. Waiting for the tokens of a longer one would leave the link idle.
     tokens_ -= static_cast<double>(burst_packets_);
     burst_packets_ = std::clamp<size_t>(burst_packets, 1, kMaxBurstDatagrams);
@@ -40,6 +36,10 @@ class Pacer {
     if (report.signature == kLossSignature) slack_ = {};
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
+
+  /// While a limit is set, no burst exceeds it, and a late face keeps up to that many further tokens. A slow
+  /// face then keeps its rate on a saturated thread, and the fast ones take equal turns.
+  void set_busy_burst_limit(std::optional<size_t> packet_count) { busy_burst_limit_ = packet_count; }
 
   /// Returns when a burst, or all `queued_count` packets if they are fewer, may be sent. Requires a rate.
   [[nodiscard]] TimePoint get_send_time(size_t queued_count) const {
@@ -55,19 +55,9 @@ class Pacer {
   /// Consumes the tokens for up to `max_count` packets, and returns their number. `lateness` is how long the
   /// face has waited for its turn.
   size_t take_tokens(TimePoint now, size_t max_count, Duration lateness) {
-    const Duration used_slack = std::min(lateness, slack_);
-    lateness -= used_slack;
-    update_tokens(now, used_slack);
-    // Two late turns in a row mean overload. Larger bursts then cost less CPU per packet; without them the
-    // receivers lower their rates and bursts, and goodput collapses (journal/router-speed.md).
-    const Duration overload_delay = std::min(lateness, std::exchange(last_lateness_, lateness));
-    if (overload_delay > kMaxLateness) {
-      const double due_packets =
-          static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(overload_delay));
-      tokens_ = std::max(tokens_, std::min<double>(kMaxBurstDatagrams, due_packets));
-    }
-    mean_lateness_ += (std::min(lateness, kMaxLateness) - mean_lateness_) / kLatenessHistoryBursts;
-    if (mean_lateness_ > kMaxLateness / 2) overload_end_time_ = now + kOverloadMemory;
+    lateness_ = lateness;
+    update_tokens(now, std::min(lateness, slack_));
+    if (busy_burst_limit_) max_count = std::min(max_count, std::max(*busy_burst_limit_, burst_packets_));
     const size_t count = std::min(max_count, static_cast<size_t>(tokens_));
     tokens_ -= static_cast<double>(count);
     return count;
@@ -76,12 +66,6 @@ class Pacer {
  private:
   // Without this allowance, every late wake-up of the event loop would lower the rate.
   static constexpr Duration kMaxLateness = 3ms;
-
-  // A saturated sender builds no queue, so its receivers keep the short bursts that saturate it. It uses
-  // longer ones until they have had the time to fill their links.
-  static constexpr Duration kOverloadBurstDuration = 10ms;
-  static constexpr Duration kOverloadMemory = 2s;
-  static constexpr int kLatenessHistoryBursts = 32;
 
   // Bursts that leave together can meet in the buffer of a shared link. A policer would drop the later ones.
   static constexpr int kSharedLinkSlackDivisor = 4;
@@ -94,8 +78,11 @@ class Pacer {
   }
 
   void update_tokens(TimePoint now, Duration used_slack = {}) {
+    const auto burst_packets = static_cast<double>(burst_packets_);
+    const double late_packets =
+        busy_burst_limit_ ? std::min<double>(*busy_burst_limit_, rate_pps_ * to_seconds(lateness_)) : 0;
     const double capacity =
-        static_cast<double>(burst_packets_) + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
+        burst_packets + late_packets + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
     const double sending_time_s =
         probe_plan_.compute_sending_time_s(to_probe_clock(update_time_), to_probe_clock(now));
     tokens_ = std::min(capacity, tokens_ + (rate_pps_ * sending_time_s));
@@ -109,9 +96,8 @@ class Pacer {
   size_t burst_packets_ = 1;
   Duration slack_{};
   TimePoint update_time_;
-  Duration last_lateness_{};
-  Duration mean_lateness_{};
-  TimePoint overload_end_time_ = TimePoint::min();
+  Duration lateness_{};  // Of the last burst.
+  std::optional<size_t> busy_burst_limit_;
 };
 
 }  // namespace rankcast

@@ -17,11 +17,12 @@ SliceRateLimiter::SliceRateLimiter(FaceContext& context, const FaceInfo& info)
     egress_share_.emplace(*context.options.egress_limiter);
 }
 
-size_t SliceRateLimiter::begin_burst(TimePoint now, double rate_pps, size_t queued_count) {
+size_t SliceRateLimiter::begin_burst(TimePoint now, double rate_pps, size_t queued_count,
+                                     size_t burst_count) {
   const size_t max_count = update_egress_share(now, queued_count);
   if (!std::isfinite(rate_pps)) return max_count;
   send_time_ = std::max(send_time_, now - kMaxLimitedBurstDuration);
-  return std::min(max_count, 1 + static_cast<size_t>(rate_pps * to_seconds(now - send_time_)));
+  return std::min(max_count, burst_count + static_cast<size_t>(rate_pps * to_seconds(now - send_time_)));
 }
 
 void SliceRateLimiter::finish_burst(TimePoint now, double rate_pps, size_t sent_count, size_t queued_count) {

@@ -14,7 +14,8 @@ class SliceRateLimiter {
   SliceRateLimiter(FaceContext& context, const FaceInfo& info);
 
   /// Returns how many slices may be sent now. `rate_pps` may be infinite. Requires get_send_time() <= now.
-  size_t begin_burst(TimePoint now, double rate_pps, size_t queued_count);
+  /// The rate always allows `burst_count` slices, and delays the next burst for them.
+  size_t begin_burst(TimePoint now, double rate_pps, size_t queued_count, size_t burst_count = 1);
 
   /// `queued_count` is the number of slices that remain queued.
   void finish_burst(TimePoint now, double rate_pps, size_t sent_count, size_t queued_count);

@@ -31,5 +31,19 @@ TEST(SlowBurstTest, OnlyAPrivateLinkWithoutOverflowGetsMoreThanPairs) {
   EXPECT_EQ(compute_slow_burst_packets(100, 5000), 2);
 }
 
+TEST(MaxBurstTest, FitsTheKnownBufferOfTheSlowestLink) {
+  const auto compute_max_burst_packets = [](double queue_delay_s, double congestion_loss) {
+    const PathModel model{.rate_pps = 100,
+                          .link_rate_pps = 2100,
+                          .mean_queue_delay_s = queue_delay_s,
+                          .congestion_loss = congestion_loss};
+    return compute_send_allowance(model, 100).max_burst_packets;
+  };
+  EXPECT_EQ(compute_max_burst_packets(0, 0), 10);
+  EXPECT_EQ(compute_max_burst_packets(0.008, 0), 16);
+  EXPECT_EQ(compute_max_burst_packets(0.1, 0), 29);
+  EXPECT_EQ(compute_max_burst_packets(0.1, 0.05), 0);
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -41,21 +41,24 @@ TEST(PacerTest, BurstSizeDoesNotMoveTheNextSendTime) {
   }
 }
 
-TEST(PacerTest, LastingLatenessLengthensBurstsUntilItEnds) {
-  TimePoint now{100s};
-  Pacer pacer;
-  const auto send_for = [&](Duration duration, Duration lateness) {
-    size_t burst_packets = 0;
-    for (const TimePoint end_time = now + duration; now < end_time;) {
-      pacer.set_rate(now, 2000, 4);
-      now = pacer.get_send_time(100) + lateness;
-      burst_packets = pacer.take_tokens(now, 100, lateness);
+TEST(PacerTest, LateFaceOfABusyThreadKeepsItsRateUpToTheBurstLimit) {
+  const auto count_packets = [](double rate_pps, size_t limit_packets) {
+    Pacer pacer;
+    TimePoint now{100s};
+    size_t total_count = 0;
+    for (const TimePoint end_time = now + 10s; now < end_time;) {
+      pacer.set_rate(now, rate_pps, 4);
+      pacer.set_busy_burst_limit(limit_packets);
+      now = std::max(now, pacer.get_send_time(100)) + 20ms;
+      const size_t count = pacer.take_tokens(now, 100, 20ms);
+      EXPECT_LE(count, limit_packets);
+      total_count += count;
     }
-    return burst_packets;
+    return static_cast<double>(total_count);
   };
-  EXPECT_LE(send_for(20ms, 2ms), 8);
-  EXPECT_GE(send_for(1s, 2ms), 20);
-  EXPECT_EQ(send_for(3s, 0ms), 4);
+  EXPECT_NEAR(count_packets(1000, 40), 10'000, 100);
+  EXPECT_NEAR(count_packets(1000, 10), 5000, 100);
+  EXPECT_NEAR(count_packets(100, 4), 1000, 10);
 }
 
 }  // namespace

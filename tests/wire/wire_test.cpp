@@ -81,7 +81,7 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
                              true,
                              6,
                              kLarge,
-                             Feedback{kLarge, UINT32_MAX, 9, report},
+                             Feedback{kLarge, UINT32_MAX, 9, report, UINT8_MAX},
                              UINT32_MAX,
                              (int64_t{1} << 50) * kTimestampUnit,
                              10,

@@ -5,6 +5,10 @@ namespace {
 
 constexpr size_t kMaxMessagePartBytes = kMaxDatagramBytes - 2;
 
+// Under a rate limit, single slices would each cost a wake-up, a TLS record, a segment and its
+// acknowledgement.
+constexpr double kLimitedBurstSeconds = 0.01;
+
 }  // namespace
 
 TcpSender::TcpSender(FaceContext& context, FaceInfo& info, TransportListener& listener)
@@ -60,8 +64,12 @@ size_t TcpSender::send_queued_packets(DatagramSink& sink, size_t writable_bytes)
 
 void TcpSender::send_slices(TimePoint now, DatagramSink& sink, size_t max_count) {
   const size_t queued_count = listener_->get_queued_slice_count();
-  size_t count =
-      std::min({max_count, queued_count, rate_limiter_.begin_burst(now, rate_limit_pps_, queued_count)});
+  const double min_burst_count =
+      std::clamp<double>(kLimitedBurstSeconds * rate_limit_pps_, 1, kMaxBurstDatagrams);
+  const size_t burst_count = context_->burst_scaler.scale_burst(
+      rate_limit_pps_, static_cast<size_t>(min_burst_count), kMaxBurstDatagrams);
+  size_t count = std::min(
+      {max_count, queued_count, rate_limiter_.begin_burst(now, rate_limit_pps_, queued_count, burst_count)});
   if (pacer_) count = pacer_->take_tokens(now, count);
   const size_t header_bytes = get_tcp_data_header_bytes(pacer_.has_value());
   for (size_t sent_count = 0; sent_count < count;) {
