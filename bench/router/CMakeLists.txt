@@ -1,1 +1,1 @@
-rankcast_add_benchmark(router_load rankcast_cli rankcast_link rankcast_names CLI11::CLI11)
+rankcast_add_benchmark(router_load rankcast_cli rankcast_daemon rankcast_link rankcast_names CLI11::CLI11)

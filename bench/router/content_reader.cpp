@@ -143,7 +143,10 @@ void ContentReader::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
   if (Request* request = find_request(tag)) schedule_retry(*request, now + nack.retry_delay);
 }
 
-ReaderTable::ReaderTable(LoadThread& thread) : faces(make_face_options(Role::kClient)), thread_(&thread) {
+ReaderTable::ReaderTable(LoadThread& thread)
+    : faces(make_face_options(thread.options->router_identity ? Role::kRouter : Role::kClient,
+                              thread.options->router_identity)),
+      thread_(&thread) {
   faces.add_listener(*this);
   faces.set_slice_handler(*this);
 }

@@ -4,6 +4,7 @@
 #include "base/address.hpp"
 #include "base/time.hpp"
 #include "bench/router/access_link.hpp"
+#include "identity/identity.hpp"
 
 namespace rankcast {
 
@@ -17,6 +18,7 @@ enum class RequestPattern : uint8_t {
 
 struct LoadOptions {
   SocketAddress router_address;
+  IdentityPointer router_identity;  ///< If set, the consoles connect as child routers.
   RequestPattern pattern = RequestPattern::kScattered;
   size_t client_count = 16;
   double tcp_fraction = 0;  ///< The last consoles use TCP.

@@ -8,6 +8,7 @@
 #include "bench/router/tcp_load_thread.hpp"
 #include "bench/router/udp_load_thread.hpp"
 #include "config/key_files.hpp"
+#include "daemon/ipsec_mb_gmac.hpp"
 #include "io/event_loop.hpp"
 #include "io/system.hpp"
 #include "names/resolver.hpp"
@@ -131,6 +132,7 @@ int main(int argument_count, char** arguments) {
   std::string router_address;
   std::string key_path;
   std::string pattern_path;
+  std::string network_key_path;
   pid_t router_process_id = 0;
   double connect_s = 0;
   uint32_t warmup_s = 2;
@@ -142,6 +144,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--trust", key_path)->required();
   app.add_option("--pattern-file", pattern_path)->required()->check(CLI::ExistingFile);
   app.add_option("--router-pid", router_process_id, "The process whose CPU time is measured")->required();
+  app.add_option("--as-routers", network_key_path,
+                 "A network key, with which the consoles enroll as routers");
   app.add_option("--connect", connect_s, "Seconds over which the consoles start");
   app.add_option("--warmup", warmup_s, "Whole seconds from the first start to the measurement");
   app.add_option("--duration", duration_s);
@@ -149,6 +153,10 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   options.connect_duration = rankcast::from_seconds(connect_s);
   options.router_address = rankcast::resolve_address(router_address).value();
+  rankcast::set_gmac_factory(rankcast::make_fastest_gmac);
+  if (!network_key_path.empty())
+    options.router_identity =
+        rankcast::load_self_enrolled_identity(network_key_path, rankcast::Role::kRouter).value();
   rankcast::reserve_descriptors(options.client_count * 2);
   const auto catalog = rankcast::load_catalog(options.router_address, names, key_path, pattern_path);
   const nlohmann::json report =

@@ -96,7 +96,8 @@ def measure_router(namespace: Namespace, content: PatternContent, case: RouterCa
              *content.list_load_arguments(), f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}",
              f"--threads={len(other_cpus)}", *options.split()])
 
-    load = start_load(f"{case.get_load_options(arguments.workers)} {arguments.load_options}")
+    role_option = f"--as-routers={content.directory}/network.key" if case.has_child_routers else ""
+    load = start_load(f"{case.get_load_options(arguments.workers)} {role_option} {arguments.load_options}")
     figures: Figures = {}
     if case.has_handshake_storm:
         time.sleep(case.warmup_s)

@@ -15,6 +15,7 @@ class RouterCase:
     is_warm: bool = True
     has_disk_cache: bool = False
     has_segmentation_offload: bool = True
+    has_child_routers: bool = False  # Instead of consoles.
     has_handshake_storm: bool = False  # HANDSHAKE_STORM starts after the warm-up.
 
     def get_load_options(self, worker_count: int) -> str:
@@ -54,6 +55,7 @@ ROUTER_CASES = {
     "slow": RouterCase("--min-mbps 1 --max-mbps 1 --buffer-ms 200", 1000, warmup_s=8),
     "shared": RouterCase(SHARED_LINKS, 700, warmup_s=8),
     "shared-overload": RouterCase(SHARED_LINKS, 7500, warmup_s=14),
+    "children": RouterCase(clients_per_worker=20 / 8, has_child_routers=True),
     "cold": RouterCase(SINGLE_PASS, 8, warmup_s=0, is_warm=False),
     "cold-evicting": RouterCase(SINGLE_PASS, 8, warmup_s=0, cache_ratio=0.1, is_warm=False),
     "disk": RouterCase("--max-requests 6", 12, cache_ratio=0.1, has_disk_cache=True),

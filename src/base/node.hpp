@@ -56,6 +56,8 @@ class ConnectionDriver {
   virtual std::vector<ConnectionEvent> take_events() = 0;
 };
 
+class SendQueues;
+
 /// Collects outgoing datagrams. Delivery over UDP is not guaranteed.
 class DatagramSink {
  public:
@@ -79,6 +81,9 @@ class DatagramSink {
 
   /// Returns nullptr if the driver has no TCP.
   virtual ConnectionDriver* get_connections() { return nullptr; }
+
+  /// Returns nullptr if the driver has no threads for sending.
+  virtual SendQueues* get_send_queues() { return nullptr; }
 };
 
 /// States that a datagram has a valid tag as the given Data packet of the given session.

@@ -315,4 +315,14 @@ std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running,
   return {keys.begin(), keys.end()};
 }
 
+bool has_dedicated_forwarder(const DaemonConfig& config) {
+  // With fewer CPUs, a further thread only takes its time from another worker.
+  constexpr size_t kMinThreadCount = 4;
+  return config.router.worker_count >= kMinThreadCount;
+}
+
+size_t count_router_workers(const DaemonConfig& config) {
+  return std::min(config.router.worker_count + (has_dedicated_forwarder(config) ? 1 : 0), kMaxRouterWorkers);
+}
+
 }  // namespace rankcast

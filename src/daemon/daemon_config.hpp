@@ -37,4 +37,8 @@ Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& argume
 /// Returns the keys whose values differ and take effect only after a restart.
 std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running, const DaemonConfig& reloaded);
 
+/// Returns whether the router has one worker more than its `threads`, which takes almost no clients.
+bool has_dedicated_forwarder(const DaemonConfig& config);
+size_t count_router_workers(const DaemonConfig& config);
+
 }  // namespace rankcast

@@ -46,15 +46,16 @@ Result<std::vector<FileDescriptor>> open_tcp_sockets(const SocketAddress& addres
         ErrorCode::kIo,
         "--admin occupies TCP port {} of --listen; give it another port, or exactly the same address",
         address.port);
-  return open_tcp_listeners(address, config.router.worker_count);
+  return open_tcp_listeners(address, count_router_workers(config));
 }
 
 }  // namespace
 
 Result<ListenSockets> open_listen_sockets(Role role, const DaemonConfig& config) {
-  const size_t worker_count = role == Role::kRouter ? config.router.worker_count : 1;
+  const size_t worker_count = role == Role::kRouter ? count_router_workers(config) : 1;
   for (int attempt = 1;; ++attempt) {
-    auto udp_sockets = UdpSocket::open_group(config.socket, worker_count, kSteeringByteOffset);
+    auto udp_sockets = UdpSocket::open_group(config.socket, worker_count, kSteeringByteOffset,
+                                             has_dedicated_forwarder(config) ? 1 : 0);
     // An address can be assigned later, and systemd does not restart a daemon after kInvalidArgument.
     if (!udp_sockets) return make_error(ErrorCode::kIo, "{}", udp_sockets.error().message);
     ListenSockets sockets{.udp_sockets = std::move(*udp_sockets)};

@@ -27,6 +27,9 @@ constexpr size_t kFirstHashQueueIndex = 32;
 // Two threads receive and authenticate more than worker 0 decodes.
 constexpr size_t kMaxReceiveThreadCount = 2;
 
+// Worker 0 cannot run the protocol for more than these send.
+constexpr size_t kMaxSendThreadCount = 12;
+
 // The default buffer holds 6 ms at 20 Gbit/s, which is less than the queue that congestion control builds.
 // The memory reserve has one buffer per worker, and only that of worker 0 receives Data.
 constexpr size_t kMaxIngestBufferFactor = 4;
@@ -105,6 +108,8 @@ NodeId derive_member_id(const SocketAddress& listen_address) {
 
 RouterOptions make_router_options(const DaemonContext& context) {
   RouterOptions options = context.config.router;
+  options.has_dedicated_forwarder = has_dedicated_forwarder(context.config);
+  options.worker_count = count_router_workers(context.config);
   options.faces = context.faces;
   options.faces.member_id = derive_member_id(context.listen_address);
   options.discovery.get_thread_cpu_time = get_thread_cpu_time;
@@ -123,8 +128,9 @@ RouterOptions make_router_options(const DaemonContext& context) {
   return options;
 }
 
-void add_receive_threads(const DaemonContext& context, size_t worker_count) {
+void add_socket_threads(const DaemonContext& context, size_t worker_count) {
   if (worker_count == 1) return;
+  context.loop.set_send_threads(std::min(worker_count - 1, kMaxSendThreadCount));
   const size_t buffer_bytes =
       std::min(worker_count, kMaxIngestBufferFactor) * context.config.socket.buffer_bytes;
   context.loop.add_receive_threads(0, {.thread_count = std::min(worker_count / 2, kMaxReceiveThreadCount),
@@ -138,13 +144,13 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
   const auto create_service = [&](const DaemonContext& context) -> Result<std::unique_ptr<DaemonService>> {
     RouterOptions options = make_router_options(context);
     if (modify_options) modify_options(options);
-    if (const size_t cpu_count = count_usable_cpus(); options.worker_count > cpu_count) {
+    if (const size_t cpu_count = count_usable_cpus(); context.config.router.worker_count > cpu_count) {
       spdlog::warn("--threads is {}, but the CPU affinity and quota allow only {}; use --threads auto",
-                   options.worker_count, cpu_count);
+                   context.config.router.worker_count, cpu_count);
     }
     Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
-    add_receive_threads(context, options.worker_count);
+    add_socket_threads(context, options.worker_count);
     return std::make_unique<RouterService>(std::move(*router));
   };
   return run_daemon(Role::kRouter, arguments, create_service);

@@ -26,6 +26,7 @@ void WorkerGroup::start_threads(const std::function<Node&(size_t worker_index)>&
     threads_.emplace_back([this, index, get_node] {
       ::pthread_setname_np(::pthread_self(), fmt::format("rankcast-{}", index).c_str());
       loops_[index].run_node(get_node(index));
+      loops_[index].set_send_threads(0);  // Their tasks hold memory of the node.
     });
   }
 }

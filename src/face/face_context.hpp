@@ -94,6 +94,7 @@ struct FaceContext {
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;
   Redirector redirector;
+  size_t send_queue_count = 0;  ///< Sessions that have used SendQueues.
   bool has_notified_listeners = false;
   Bytes packet_buffer;  ///< Reused for each Control packet.
 };

@@ -33,6 +33,7 @@ struct SliceBatch {
   bool has_explicit_coefficients = false;
   bool follows_empty_queue = false;  ///< Nothing was queued at some time since the previous batch.
   std::array<CoefficientSeed, kGenerationSize> seeds{};
+  const std::shared_ptr<const SliceSource>* source_owner = nullptr;  ///< A copy keeps the batch valid.
 
   /// Encodes slice i, of get_slice_size() bytes, at `destination + i * stride_bytes`. Calls
   /// `handle_written(i)` for each in ascending order, while its bytes are in the cache.

@@ -46,6 +46,7 @@ struct RouterOptions {
   /// face limits among the workers.
   FaceTableOptions faces;
   size_t worker_count = 1;
+  bool has_dedicated_forwarder = false;  ///< The driver steers almost no clients to worker 0.
 
   /// Covers cached generations, generations that faces still send from, and decoders.
   uint64_t cache_size_bytes = uint64_t{8} << 30;

@@ -13,6 +13,7 @@
 #include "io/receive_batch.hpp"
 #include "io/receive_pipeline.hpp"
 #include "io/send_batch.hpp"
+#include "io/send_threads.hpp"
 #include "io/system.hpp"
 #include "io/tcp_connections.hpp"
 
@@ -72,7 +73,17 @@ class EventLoop::Implementation final : private DatagramSink {
 
   TcpConnections* get_connections() override { return &connections_; }
 
+  SendQueues* get_send_queues() override { return send_threads_.get(); }
+
+  void set_send_threads(size_t thread_count) {
+    send_threads_.reset();
+    if (thread_count == 0) return;
+    RANKCAST_ASSERT(sockets_.size() == 1 && sockets_[0]);
+    send_threads_ = std::make_unique<SendThreads>(sockets_[0]->udp.get_descriptor(), 0, thread_count);
+  }
+
   void replace_socket(uint16_t socket_index, UdpSocket socket) {
+    send_threads_.reset();
     if (socket_index == sockets_.size()) sockets_.emplace_back();
     close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
@@ -97,6 +108,7 @@ class EventLoop::Implementation final : private DatagramSink {
   void close_socket(uint16_t socket_index) {
     std::optional<OpenSocket>& socket = sockets_.at(socket_index);
     if (!socket) return;
+    send_threads_.reset();
     if (receive_threads_ && receive_threads_->socket_index == socket_index) receive_threads_.reset();
     closed_socket_overflow_count_ += socket->update_drop_count();
     // close() alone leaves the registration in place while a forked child has a copy of the descriptor.
@@ -116,6 +128,7 @@ class EventLoop::Implementation final : private DatagramSink {
     TimePoint deadline = node.poll(now, *this);
     const bool has_deferred_work = is_blocked();
     send_batch_.flush();
+    if (send_threads_) send_threads_->start_tasks();
     if (has_deferred_work || is_blocked()) deadline = std::min(deadline, now + kSendRetryInterval);
     return std::min(deadline, connections_.flush(now));
   }
@@ -133,7 +146,10 @@ class EventLoop::Implementation final : private DatagramSink {
   void interrupt_wait() { ::eventfd_write(wakeup_descriptor_.get(), 1); }
 
   void collect_metrics(MetricList& metrics) {
-    const SendCounters& sent = send_batch_.get_counters();
+    SendCounters sent = send_threads_ ? send_threads_->get_counters() : SendCounters{};
+    metrics.add_counter("rankcast_udp_threaded_datagrams_total",
+                        "Datagrams that a send thread has sent for a worker.", sent.datagrams);
+    sent.add_counters(send_batch_.get_counters());
     add_traffic_metrics(metrics, "sent", sent);
     add_traffic_metrics(metrics, "received", received_);
     metrics.add_counter("rankcast_udp_segmentation_fallbacks_total",
@@ -311,7 +327,8 @@ class EventLoop::Implementation final : private DatagramSink {
   TimePoint node_time_;  // The latest time that the node has seen.
   TcpConnections connections_;
   bool has_unread_datagrams_ = false;
-  std::unique_ptr<ReceiveThreads> receive_threads_;  // They end before the descriptors close.
+  std::unique_ptr<ReceiveThreads> receive_threads_;  // These threads end before the descriptors close.
+  std::unique_ptr<SendThreads> send_threads_;
 };
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>(*this)) {}
@@ -333,6 +350,8 @@ void EventLoop::replace_socket(uint16_t socket_index, UdpSocket socket) {
 void EventLoop::add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options) {
   implementation_->add_receive_threads(socket_index, options);
 }
+
+void EventLoop::set_send_threads(size_t thread_count) { implementation_->set_send_threads(thread_count); }
 
 void EventLoop::watch_descriptor(int descriptor, Task task) {
   implementation_->watch_descriptor(descriptor, std::move(task));

@@ -18,6 +18,15 @@ struct SendCounters {
   uint64_t buffer_full_drops = 0;  ///< The socket buffer or the interface queue was full.
   uint64_t error_drops = 0;        ///< No route, an interface that is down, a firewall, or a closed socket.
   uint64_t segmentation_fallbacks = 0;  ///< Messages that the kernel accepted only as single datagrams.
+
+  void add_counters(const SendCounters& other) {
+    datagrams += other.datagrams;
+    bytes += other.bytes;
+    system_calls += other.system_calls;
+    buffer_full_drops += other.buffer_full_drops;
+    error_drops += other.error_drops;
+    segmentation_fallbacks += other.segmentation_fallbacks;
+  }
 };
 
 /// Has the contract of sendmmsg(): returns the number of messages sent, or -1 with errno set.

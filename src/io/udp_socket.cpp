@@ -47,11 +47,13 @@ bool configure_addressing(int descriptor, const IpAddress& local_ip) {
          set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, needs_packet_info);
 }
 
-bool attach_steering_program(int descriptor, size_t socket_count, size_t byte_offset) {
+bool attach_steering_program(int descriptor, size_t socket_count, size_t byte_offset, size_t reserved_count) {
   // The program sees the UDP payload. A load past its end returns 0, which selects the first socket.
-  std::array<sock_filter, 3> instructions{{
+  std::array<sock_filter, 5> instructions{{
       {.code = BPF_LD | BPF_B | BPF_ABS, .k = static_cast<uint32_t>(byte_offset)},
-      {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<uint32_t>(socket_count)},
+      {.code = BPF_JMP | BPF_JEQ | BPF_K, .jt = 2, .k = 0},
+      {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<uint32_t>(socket_count - reserved_count)},
+      {.code = BPF_ALU | BPF_ADD | BPF_K, .k = static_cast<uint32_t>(reserved_count)},
       {.code = BPF_RET | BPF_A},
   }};
   const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
@@ -92,7 +94,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options, PortSharing s
 }
 
 Result<std::vector<UdpSocket>> UdpSocket::open_group(const UdpSocketOptions& options, size_t count,
-                                                     size_t steering_byte_offset) {
+                                                     size_t steering_byte_offset, size_t reserved_count) {
   // The first socket gets SO_REUSEPORT only after bind(). Otherwise it would join the group of another
   // process on the same port instead of failing.
   Result<UdpSocket> first_socket = open(options, PortSharing::kExclusive);
@@ -110,7 +112,7 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const UdpSocketOptions& opt
     RANKCAST_RETURN_IF_ERROR(socket);
     sockets.push_back(std::move(*socket));
   }
-  if (!attach_steering_program(first_descriptor, count, steering_byte_offset)) {
+  if (!attach_steering_program(first_descriptor, count, steering_byte_offset, reserved_count)) {
     return make_socket_error("attach the steering program to", member_options.local_address);
   }
   return sockets;

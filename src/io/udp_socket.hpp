@@ -27,8 +27,9 @@ class UdpSocket {
 
   /// Opens `count` sockets on one port. The kernel delivers each datagram to the socket with index
   /// (datagram[steering_byte_offset] mod count). Fails if another socket, in any process, has the port.
+  /// The first `reserved_count` sockets are skipped, except that a byte of 0 always selects the first.
   static Result<std::vector<UdpSocket>> open_group(const UdpSocketOptions& options, size_t count,
-                                                   size_t steering_byte_offset);
+                                                   size_t steering_byte_offset, size_t reserved_count = 0);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 

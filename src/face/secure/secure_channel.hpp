@@ -30,15 +30,8 @@ class SecureChannel {
   /// Returns whether this channel sealed the Control packet that `reset` quotes.
   bool is_valid_reset(ByteSpan reset);
 
-  /// The transport numbers Data packets, and drops their duplicates.
-  void seal_data_packet(MutableByteSpan packet, uint64_t sequence_number,
-                        std::atomic<uint32_t>* payload_checksum = nullptr) {
-    if (payload_checksum == nullptr) {
-      send_protection_.seal_packet(packet, sequence_number);
-    } else {
-      send_protection_.seal_packet(packet, sequence_number, *payload_checksum);
-    }
-  }
+  /// The transport numbers and seals Data packets, and drops their duplicates.
+  [[nodiscard]] PacketProtection& get_send_protection() { return send_protection_; }
 
   /// `verified_number` is the sequence number with which a copy of the receive protection has accepted
   /// `packet`.

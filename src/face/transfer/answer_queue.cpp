@@ -138,7 +138,8 @@ SliceBatch AnswerQueue::take_slices(size_t max_count) {
                            is_repair ? open_interest.repair_round : uint8_t{0}, count},
                    .source = &source,
                    .has_explicit_coefficients = !source.is_verified(),
-                   .follows_empty_queue = has_been_empty_};
+                   .follows_empty_queue = has_been_empty_,
+                   .source_owner = &open_interest.source};
   assign_seeds(batch, open_interest,
                is_repair || batch.has_explicit_coefficients ? 0 : source.get_ranks()[stripe]);
 
