@@ -61,6 +61,7 @@ define_field(ProtoField.bytes, "payload", "Slice")
 define_field(ProtoField.uint64, "packet_number", "Packet number")
 define_field(ProtoField.uint64, "flags", "Flags", base.HEX)
 define_field(ProtoField.bool, "queued_data", "Data is queued")
+define_field(ProtoField.bool, "busy", "The sender is short of CPU time")
 define_field(ProtoField.bool, "ping", "Ping")
 define_field(ProtoField.bool, "close", "Close")
 define_field(ProtoField.uint64, "next_sequence_number", "Next sequence number")
@@ -320,7 +321,8 @@ end
 
 local function add_control(reader, context)
   reader:add_varint("packet_number")
-  local flags = reader:add_flags({ { 0x20, "queued_data" }, { 0x40, "ping" }, { 0x800, "close" } })
+  local flags = reader:add_flags({ { 0x20, "queued_data" }, { 0x40, "ping" }, { 0x800, "close" },
+    { 0x8000, "busy" } })
   reader:add_field("timestamp", 3)
   if has_flag(flags, 0x01) then reader:add_field("timestamp_echo", 3) end
   if has_flag(flags, 0x02) then reader:add_varint("next_sequence_number") end

@@ -88,9 +88,9 @@ WorkerLoad ReferralService::measure_load(TimePoint now) {
   const Duration cpu_time = get_cpu_time ? get_cpu_time() : Duration{};
   const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
   // A thread that a CPU quota stops is the limit at a fraction of a core.
-  return {
-      std::max(to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s, faces_->get_load()),
-      8 * static_cast<double>(egress_bytes) / interval_s};
+  return {std::max(to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
+                   faces_->get_irreducible_load()),
+          8 * static_cast<double>(egress_bytes) / interval_s};
 }
 
 void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {

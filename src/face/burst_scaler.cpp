@@ -36,6 +36,10 @@ void BurstScaler::record_poll(TimePoint now, TimePoint next_deadline) {
       interval_s > kMinBurstIntervalSeconds ? std::min(interval_s, to_seconds(kMaxBurstInterval)) : 0;
 }
 
+double BurstScaler::get_irreducible_load() const {
+  return burst_interval_s_ < to_seconds(kMaxBurstInterval) ? 0 : load_;
+}
+
 size_t BurstScaler::scale_burst(double rate_pps, size_t min_packets, size_t max_packets) const {
   if (!is_busy()) return min_packets;
   const double packets = std::min(rate_pps * burst_interval_s_, static_cast<double>(max_packets));

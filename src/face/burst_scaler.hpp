@@ -14,6 +14,9 @@ class BurstScaler {
   /// Returns the recent fraction of the time in which a face was due and waited. Unlike CPU time, it includes
   /// the time in which a CPU quota or another process kept the thread from running.
   [[nodiscard]] double get_load() const { return load_; }
+
+  /// Returns the load once it has lasted until bursts cannot grow, and 0 before.
+  [[nodiscard]] double get_irreducible_load() const;
   [[nodiscard]] bool is_busy() const { return burst_interval_s_ > 0; }
 
   /// Returns the burst size of a face that sends `rate_pps`, from `min_packets` to `max_packets`.

@@ -40,8 +40,8 @@ class FaceTable final : public Node {
 
   [[nodiscard]] Duration get_max_input_delay() const override;
 
-  /// See BurstScaler::get_load().
-  [[nodiscard]] double get_load() const;
+  /// See BurstScaler.
+  [[nodiscard]] double get_irreducible_load() const;
 
   /// Creates an outgoing face.
   FaceId open_face(const NetworkPath& path, RedirectPolicy redirect_policy = RedirectPolicy::kRefuse);

@@ -31,6 +31,7 @@ TEST_F(BurstScalerTest, LastingLoadLengthensBurstsUntilItEnds) {
   EXPECT_EQ(get_burst_packets(), 2);
 
   run_for(1500ms, 1);
+  EXPECT_EQ(scaler_.get_irreducible_load(), 1);
   EXPECT_EQ(get_burst_packets(), 40);
   EXPECT_EQ(scaler_.scale_burst(500, 2, 10), 10);
   EXPECT_EQ(scaler_.scale_burst(5, 2, 48), 2);
@@ -45,6 +46,7 @@ TEST_F(BurstScalerTest, PauseOfTheProcessKeepsBurstsShort) {
   run_for(1s, 0.1);
   now_ += 10s;
   run_for(2ms, 0.1);
+  EXPECT_EQ(scaler_.get_irreducible_load(), 0);
   EXPECT_EQ(get_burst_packets(), 2);
 }
 

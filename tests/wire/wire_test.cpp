@@ -86,7 +86,8 @@ TEST(ControlPacket, LargestHeaderRoundTripsWithinItsBound) {
                              (int64_t{1} << 50) * kTimestampUnit,
                              10,
                              11,
-                             {section, section}};
+                             {section, section},
+                             true};
   Bytes encoded;
   encode_control_packet(packet, encoded);
   EXPECT_EQ(parse_control_packet(encoded), packet);
