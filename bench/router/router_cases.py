@@ -31,7 +31,8 @@ SINGLE_PASS = "--pattern partitioned --max-requests 32 --duration 60"
 
 # With 8 workers, 20,000 consoles per second connect and resolve a name.
 HANDSHAKE_STORM = RouterCase(f"{PRIVATE_LINKS} --pattern idle --resolve --connect 2 --duration 2.2 "
-                             "--first-subnet 128", clients_per_worker=2 * 20_000 / 8, warmup_s=0, is_warm=False)
+                             "--first-subnet 128", clients_per_worker=2 * 20_000 / 8, warmup_s=0,
+                             is_warm=False)
 
 # With 8 workers, it is the busiest router of a release: 3,300 consoles, and a port for 40 Gbit/s of content.
 RELEASE = RouterCase("--min-mbps 25 --max-mbps 1000 --tcp-fraction 0.03", clients_per_worker=3300 / 8,

@@ -53,6 +53,7 @@ bool attach_steering_program(int descriptor, size_t socket_count, size_t byte_of
       {.code = BPF_LD | BPF_B | BPF_ABS, .k = static_cast<uint32_t>(byte_offset)},
       {.code = BPF_JMP | BPF_JEQ | BPF_K, .jt = 2, .k = 0},
       {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<uint32_t>(socket_count - reserved_count)},
+      // NOLINTNEXTLINE(misc-redundant-expression): BPF_ADD and BPF_K are both 0.
       {.code = BPF_ALU | BPF_ADD | BPF_K, .k = static_cast<uint32_t>(reserved_count)},
       {.code = BPF_RET | BPF_A},
   }};
