@@ -16,7 +16,6 @@ nlohmann::json Forwarder::get_status() const {
   nlohmann::json status = routing_.get_status();
   status.update(misses_.get_status());
   status["role"] = to_string(Role::kRouter);
-  status["workers"] = channels_->get_worker_count();
   status["face_count"] = channels_->get_face_count();
   status["cache"] = {{"capacity_bytes", store_->get_budget().get_capacity_bytes()},
                      {"used_bytes", store_->get_budget().get_used_bytes()},

@@ -80,7 +80,7 @@ class CacheIndex {
     Content& content = contents_.at(node.key().content_id);
     content.get_items(node.mapped().retention_class).remove_entry(node.mapped());
     content.generations.remove_index(node.key().index);
-    if (content.generations.is_empty()) {
+    if (content.count_entries() == 0) {
       contents_.erase(node.key().content_id);
       withdrawn_content_ids_.erase(node.key().content_id);
     }
@@ -114,7 +114,9 @@ class CacheIndex {
   /// the owner does that in batches, with list_withdrawn_keys(). The withdrawal ends with the last entry.
   void withdraw_contents(const ContentSet& content_ids) {
     for (const ContentId& content_id : content_ids) {
-      if (contents_.contains(content_id)) withdrawn_content_ids_.insert(content_id);
+      if (!contents_.contains(content_id)) continue;
+      withdrawn_content_ids_.insert(content_id);
+      contents_.at(content_id).generations = {};  // Each removal would split one of its ranges.
     }
   }
   [[nodiscard]] bool is_withdrawn(const ContentId& content_id) const {
@@ -127,9 +129,8 @@ class CacheIndex {
   }
   [[nodiscard]] size_t count_withdrawn_keys() const {
     size_t count = 0;
-    for (const ContentId& content_id : withdrawn_content_ids_) {
-      for (const auto& item_set : contents_.at(content_id).items_by_class) count += item_set.items.size();
-    }
+    for (const ContentId& content_id : withdrawn_content_ids_)
+      count += contents_.at(content_id).count_entries();
     return count;
   }
 
@@ -205,6 +206,11 @@ class CacheIndex {
     GenerationSet generations;
     std::array<ItemSet<&Entry::class_index>, 4> items_by_class;
 
+    [[nodiscard]] size_t count_entries() const {
+      size_t count = 0;
+      for (const auto& item_set : items_by_class) count += item_set.items.size();
+      return count;
+    }
     auto& get_items(RetentionClass retention_class) {
       return items_by_class[static_cast<size_t>(retention_class)];
     }
