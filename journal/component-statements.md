@@ -40,7 +40,8 @@ a hotfix with neither `--base` nor `--adopt`.
 ## Copies
 
 Without records, no rule can both delete a game's dropped file and keep the same file of an expansion. The retired paths of the index were such a guess. The records are now copied into the output.
-That file exists only once a statement is installed, so the output of an unchanged pipeline still equals its source.
+That file exists only once a statement is installed, so the output of an unchanged pipeline still equals its source. It was first written in place, on the assumption that a recovery repeats the write. A fetch that changes no file
+has no log, and the model test lost the records at seed 346; the file is now replaced by a rename.
 
 Adoption of another downloader's files runs after the scan, on its hashes, so it reads no file twice. The first draft kept the adopted record in memory. A killed update
 would then have left a mixed directory that matches no version, so it is written before the plan.
@@ -63,12 +64,29 @@ that version was superseded. A staged version now copies those files.
 
 ## Tests
 
-`component_model_test.cpp` runs 40 steps for each seed over five components, with numbered names, bases of other components and common programs. 400 seeds pass (simulated disks): 6,917 fetches, 2,189 killed
-fetches, 770 uninstalls, 1,108 copies and 764 commits of staged versions. It replaces 34 unit tests and 61 cases that each pinned one rule of the inference.
+`component_model_test.cpp` runs 40 steps for each seed over five components, with numbered names, bases of other components and common programs. 1,500 seeds pass (simulated disks): 22,456 fetches, 7,581 killed
+fetches, 2,666 uninstalls, 3,428 copies and 4,150 commits of staged versions, 1,009 of them with several components. It replaces 34 unit tests and 61 cases that each pinned one rule of the inference.
+
+On release 0.4.0, the same test without statements, uninstalls, staging and overrides, and with a channel for every fetch, fails for 40 of 40 seeds, 36 times with a missing or wrong file. Without copies too, it fails for 38.
+
+## Cost
+
+Real processes on two shared cores, over loopback; 20,000 small files and one of 100 MB; three alternating runs.
+
+| Command | 0.4.0 | With statements |
+|---|---|---|
+| Fetch of the installed version | 0.60 to 0.64 s | 0.48 to 0.58 s |
+| Update of one small file | 0.69 to 0.91 s | 0.69 to 0.75 s |
+| Its rollback | 0.71 to 0.72 s | 0.62 to 0.79 s |
+| Override of the 100 MB file | | 0.33 to 0.36 s |
+| `uninstall`, which restores it | | 0.26 to 0.35 s |
+| `installed` | | 0.03 s |
 
 ## Open
 
 - A commit of several components is atomic for each, not for all.
 - Two commands cannot preload into one output at once, so only one can wait with `--preload --wait`.
 - Paths that differ only in case, and links, are displaced instead of overridden.
-- The space check omits the copies into and out of the store. Their failure precedes the commit, and leaves the output unchanged.
+- `--estimate` and `--preload` omit the copies into and out of the store; the fetch counts them before its download.
+- `interrupted_earlier_outside_link_survives_rollback` stays. On the disk, a published link in place of an empty directory equals a directory that the player has moved, which another
+  case requires to stay. Only the index of the interrupted version can decide, and state format 1 has not recorded its name.

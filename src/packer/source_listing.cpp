@@ -68,7 +68,7 @@ Result<SourceListing> list_source_directory(FileSystem& file_system, const std::
     std::erase_if(*names, [&](const std::string& name) {
       const std::string path = prefix + name;
       // The source can be an installation.
-      const bool is_excluded = path == kPortableRecordsName || path == kOverriddenDirectoryName ||
+      const bool is_excluded = path.starts_with(kPortableRecordsName) || path == kOverriddenDirectoryName ||
                                std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) {
                                  return matches_pattern(file_system, root, path, pattern);
                                });

@@ -167,3 +167,18 @@ def test_dry_run_predicts_the_update_and_exclusions_apply(console):
     for name in ("/game/1", "/game/2"):
         console.fetch_name(name)
     assert console.read_files() == kept_files
+
+
+def test_commit_installs_nothing_if_the_channel_of_one_staged_component_has_moved(console):
+    for component in ("game", "moon"):
+        for number in (1, 2):
+            console.publish_files(f"/{component}/{number}", {component: str(number)}, component=component)
+        console.network.change_name("channel", "set", f"/{component}/stable", f"/{component}/2")
+        console.fetch_name(f"/{component}/stable", "--stage")
+    console.network.change_name("channel", "set", "/game/stable", "/game/1")
+    console.fetch_name("/game/stable", "--preload")
+    assert "no longer points" in run_rankcast("commit", console.output_path, expected_code=4).stderr
+    assert not console.output_path.exists()
+    console.fetch_name("/game/stable", "--stage")
+    console.run_command("commit")
+    assert console.read_files() == {"game": "1", "moon": "2"}

@@ -28,7 +28,7 @@ def list_entries(root: Path) -> list[Path]:
 
 def describe_tree(root: Path) -> TreeState:
     return {str(path.relative_to(root)): describe_entry(path) for path in list_entries(root)
-            if path.name != ".rankcast-components"}
+            if not path.name.startswith(".rankcast-components")}
 
 
 def get_secret(name: str) -> str:

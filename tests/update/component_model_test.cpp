@@ -63,7 +63,7 @@ class ComponentModelTest : public TreeFixture {
   }
 
   void run_random_step(ModelComponent& component) {
-    const uint64_t choice = random_.sample_below(14);
+    const uint64_t choice = random_.sample_below(16);
     if (choice < 3) {
       publish_version(component);
       fetch_version(component, component.versions.back());
@@ -75,9 +75,9 @@ class ComponentModelTest : public TreeFixture {
       copy_output();
     } else if (choice == 9) {
       uninstall_component(component);
-    } else if (choice < 12) {
+    } else if (choice < 14) {
       stage_version(component, sample_element(component.versions));
-    } else if (choice == 12) {
+    } else if (choice == 14) {
       commit_versions();
     } else {
       write_player_file(component);
@@ -134,17 +134,25 @@ class ComponentModelTest : public TreeFixture {
     component.staged.reset();
   }
 
-  void stage_version(ModelComponent& component, const ModelVersion& version) {
-    if (!version.has_statement) return;
-    note_step("stage", version.manifest->name);
+  Result<> run_staging(const ModelVersion& version, const std::function<bool()>& is_killed) {
     MemoryFetch fetch(contents);
     const auto output = open_output(disk, fetch.executor, kOutputPath,
-                                    {.requested_name = version.manifest->name, .defers_commit = true})
-                            .value();
-    fetch.begin_content(*output, version.manifest);
-    const Result<> result = fetch.run_fetch();
+                                    {.requested_name = version.manifest->name, .defers_commit = true});
+    RANKCAST_RETURN_IF_ERROR(output);
+    fetch.begin_content(**output, version.manifest);
+    return fetch.run_fetch(is_killed).map([&] { (*output)->remove_unused_staging(); });
+  }
+
+  /// A kill may cost the staged version of this component, but not that of another.
+  void stage_version(ModelComponent& component, const ModelVersion& version) {
+    if (!version.has_statement) return;
+    if (random_.sample_below(2) == 0) {
+      note_step("killed stage", version.manifest->name);
+      run_killed_operation([&](const auto& is_killed) { std::ignore = run_staging(version, is_killed); }, 40);
+    }
+    note_step("stage", version.manifest->name);
+    const Result<> result = run_staging(version, {});
     ASSERT_TRUE(result) << result.error().message << trace_;
-    output->remove_unused_staging();
     component.staged = version;
   }
 
@@ -188,8 +196,9 @@ class ComponentModelTest : public TreeFixture {
   }
 
   /// Runs `operation` until a random change of the disk, which fails like all later ones, and then recovers.
-  void run_killed_operation(const std::function<void(const std::function<bool()>& is_killed)>& operation) {
-    int64_t remaining_count = 1 + random_.sample_below(120);
+  void run_killed_operation(const std::function<void(const std::function<bool()>& is_killed)>& operation,
+                            uint64_t max_change_count = 120) {
+    int64_t remaining_count = 1 + random_.sample_below(max_change_count);
     disk.set_fault_injector([&](testbed::DiskOperation kind, const std::filesystem::path& /*path*/) {
       return kind != testbed::DiskOperation::kRead && --remaining_count <= 0 ? testbed::DiskFault::kIoError
                                                                              : testbed::DiskFault::kNone;

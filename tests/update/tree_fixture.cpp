@@ -45,7 +45,7 @@ Snapshot read_snapshot(testbed::SimulatedFileSystem& disk, const std::filesystem
   if (status->is_regular_file) snapshot[""].bytes = as_string_view(disk.read_file(root).value());
   if (status->is_symbolic_link) snapshot[""].bytes = disk.read_link(root).value();
   for (const std::string& name : disk.list_directory(root).value_or(std::vector<std::string>())) {
-    if (name == kPortableRecordsName) continue;
+    if (name.starts_with(kPortableRecordsName)) continue;
     for (auto& [path, entry] : read_snapshot(disk, root / name))
       snapshot[join_path(name, path)] = std::move(entry);
   }

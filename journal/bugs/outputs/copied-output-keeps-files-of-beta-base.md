@@ -1,5 +1,7 @@
 # Copied output keeps files of beta base (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `copied_output_keeps_files_of_beta_base`, found by an independent model tester (a second review of the chain of bases).
 
 **Symptom.** In a copied installation, the update by channel from 1.0 to 1.1 keeps the dropped files

@@ -1,5 +1,7 @@
 # Copied output keeps files of unnumbered base (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `copied_output_keeps_files_of_unnumbered_base`, found by an independent model tester (a review of the chain of bases).
 
 **Symptom.** In an output without its state directory, an update by channel keeps the files that it

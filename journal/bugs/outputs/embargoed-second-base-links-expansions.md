@@ -1,5 +1,7 @@
 # A second base of a game under embargo links expansions (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `embargoed_second_base_links_expansions`, found by an independent model tester (a third review of the chain of bases).
 
 **Symptom.** `dlc/2` deletes `dlc/1`, although it has only its game as `--base`, if that game update has `dlc/1` as a second `--base` and is under embargo at the publish of `dlc/2`.

@@ -1,4 +1,6 @@
-# Open: packs whose common program differs delete each other
+# Packs whose common program differs delete each other
+
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
 
 Case `packs_with_changed_program_delete_each_other`, found in a review of [the fix for packs with an equal program](packs-with-common-program-delete-each-other.md).
 

@@ -1,5 +1,7 @@
 # Promoted beta keeps files of its base (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `promoted_beta_keeps_files_of_its_base`, found by an independent model tester (a second review of the chain of bases).
 
 **Symptom.** An update or rollback by name between stable/1.0 and beta/1.1, which has it as

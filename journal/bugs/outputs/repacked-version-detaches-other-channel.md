@@ -1,5 +1,7 @@
 # A repacked version detached the other channel (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `repacked_version_detaches_other_channel`, found by an independent model tester (a third review of the chain of bases).
 
 **Symptom.** After a version that renamed its archives and kept its program, a switch between the stable and the beta channel kept both sets of archives.

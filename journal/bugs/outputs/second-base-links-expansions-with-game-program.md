@@ -1,4 +1,6 @@
-# Open: a second base links expansions that both have the game's program
+# A second base links expansions that both have the game's program
+
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
 
 Case `second_base_links_expansions_with_game_program`, found in a review of [the fix for one such expansion](expansions-with-game-program-delete-each-other.md).
 

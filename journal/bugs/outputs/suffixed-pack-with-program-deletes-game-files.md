@@ -1,4 +1,6 @@
-# Open: a pack with a suffixed name and a changed program deletes files of its game
+# A pack with a suffixed name and a changed program deletes files of its game
+
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
 
 Case `suffixed_pack_with_program_deletes_game_files`, found by an independent model tester (a review of the chain of bases).
 

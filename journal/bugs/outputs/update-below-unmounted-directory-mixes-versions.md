@@ -1,4 +1,4 @@
-# Open: an update below an unmounted directory mixes versions
+# An update below an unmounted directory mixes versions
 
 Case `update_below_unmounted_directory_mixes_versions`, found by an independent model tester (clients).
 
@@ -6,8 +6,9 @@ Case `update_below_unmounted_directory_mixes_versions`, found by an independent 
 
 **Cause.** The fetch takes the empty mount point for a directory whose files were deleted, and installs them there. The mount then hides these files behind the old ones.
 
-**Fix.** None was attempted.
+**Fix.** The record lists the directories that were mount points at its fetch. An update or uninstall exits 6 if one of them is now empty and not mounted. Removing the directory
+lets it proceed. A disk that was mounted only after the last fetch is unknown.
 
-**Cost.** None.
+**Cost.** One check for each directory of the version.
 
-**Tests.** The case, which is expected to fail.
+**Tests.** The case.

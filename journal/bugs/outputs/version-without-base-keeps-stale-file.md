@@ -1,5 +1,7 @@
 # A version without `--base` and a channel keeps a stale file (open)
 
+Release 0.5.0 fixes this with [component statements](../../component-statements.md), and the case passes with them. The rest describes release 0.4.0.
+
 Case `version_without_base_keeps_stale_file`, found by an independent model tester (updates).
 
 **Symptom.** `app/2` is installed beside `app/1`, with a warning, if the two share only a readme.

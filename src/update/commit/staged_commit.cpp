@@ -45,7 +45,7 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   auto commit = read_stored_commit(state, CommitPhase::kStaged);
   RANKCAST_RETURN_IF_ERROR(commit);
   if (*commit) {
-    RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
+    RANKCAST_RETURN_IF_ERROR(check_staged_source(state, state.get_path()));
     auto& [plan, index] = **commit;
     return commit_version(state, locations, index, PlanAge::kStaged, plan);
   }
@@ -56,7 +56,7 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   const Result<Bytes> record = read_state_file(file_system, record_path);
   RANKCAST_RETURN_IF_ERROR(record);
   if (record->empty()) return make_unstaged_error(state.get_output_path());
-  RANKCAST_RETURN_IF_ERROR(check_staged_source(state));
+  RANKCAST_RETURN_IF_ERROR(check_staged_source(state, state.get_path()));
   return commit_staged_file(state, *record, fetch_id);
 }
 
@@ -77,6 +77,9 @@ Result<std::vector<std::filesystem::path>> list_valid_parked_directories(const S
 Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
   const auto directories = list_valid_parked_directories(state);
   RANKCAST_RETURN_IF_ERROR(directories);
+  // Components that were staged together can depend on each other.
+  for (const std::filesystem::path& directory : *directories)
+    RANKCAST_RETURN_IF_ERROR(check_staged_source(state, directory));
   const CommitLog log(state.get_file_system(), state.get_path());
   Result<> result = commit_staged_version(state, locations, fetch_id);
   if (!result && result.error().code == ErrorCode::kNotFound && !directories->empty() &&

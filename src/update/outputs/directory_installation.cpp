@@ -78,6 +78,7 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, installed_, plan_));
     std::vector<PartialDownload> own_downloads = take_own_downloads();
     kept_version_name_ = find_kept_version(local);
+    plan_.overlay_bytes = count_overlay_bytes(installed_, files);
     installed_ = {};
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));

@@ -50,8 +50,9 @@ struct CommitPlan {
   std::optional<TreeIndex> recorded_index;
   bool is_uninstall = false;  ///< The version gets no record.
 
-  /// Other versions were installed at the time of the plan. It is not stored.
-  bool has_other_versions = false;
+  // These two are not stored.
+  bool has_other_versions = false;  ///< At the time of the plan.
+  uint64_t overlay_bytes = 0;       ///< See count_overlay_bytes().
 
   [[nodiscard]] bool has_changes() const;
 };

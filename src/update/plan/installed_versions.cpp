@@ -124,6 +124,26 @@ LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& 
       .value_or(LocalRoot{output_path});
 }
 
+uint64_t count_overlay_bytes(const InstalledVersions& installed, const FileTable& files) {
+  if (!installed.provenance.statement) return 0;
+  uint64_t size_bytes = 0;
+  for (const VersionRecord& record : installed.others) {
+    for (const TreeEntry& entry : record.files.get_entries()) {
+      if (!record.provenance.statement || !is_file_type(entry.type)) continue;
+      const std::string path = entry.get_path();
+      const std::optional<size_t> index = files.find_entry(path);
+      const bool will_be_overridden =
+          index && installed.provenance.overrides_version(record.provenance) &&
+          get_listed_content(files, files.get_entries()[*index]) != get_listed_content(record.files, entry);
+      if (will_be_overridden !=
+              is_file_overridden(record.provenance, record.files, entry, installed.replaced) &&
+          !is_file_overridden(record.provenance, record.files, entry, installed.others))
+        size_bytes += get_allocated_bytes(entry);
+    }
+  }
+  return size_bytes;
+}
+
 std::vector<std::string> list_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
                                            const FileTable& files) {
   std::vector<std::string> paths;

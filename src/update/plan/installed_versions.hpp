@@ -38,6 +38,9 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
 LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
                           const Provenance& provenance, const TreeIndex& index);
 
+/// Returns the size of the files that the update to `files` copies into and out of the OverriddenFileStore.
+uint64_t count_overlay_bytes(const InstalledVersions& installed, const FileTable& files);
+
 /// Returns the directories of `files` that are mount points.
 std::vector<std::string> list_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
                                            const FileTable& files);

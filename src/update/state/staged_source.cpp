@@ -150,16 +150,15 @@ void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path
     std::ignore = file_system.sync_directory(path.parent_path());
 }
 
-Result<> check_staged_source(const StateDirectory& state) {
-  const std::vector<std::string> fields = read_source_fields(state.get_file_system(), state.get_path());
+Result<> check_staged_source(const StateDirectory& state, const std::filesystem::path& directory) {
+  const std::vector<std::string> fields = read_source_fields(state.get_file_system(), directory);
   if (fields.empty()) {
-    const std::filesystem::path path = state.get_path() / kStagedSourceName;
-    // Release 968c958 has written the file only after it had staged the version.
-    if (!has_staged_source(state.get_file_system(), state.get_output_path())) return {};
+    const std::filesystem::path path = directory / kStagedSourceName;
+    // Release 0.3.0 has written the file only after it had staged the version.
+    if (state.get_file_system().get_link_status(path) == std::nullopt) return {};
     return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
   }
-  const auto withdrawal =
-      state.get_file_system().get_link_status(get_withdrawal_path(state.get_path(), fields));
+  const auto withdrawal = state.get_file_system().get_link_status(get_withdrawal_path(directory, fields));
   RANKCAST_RETURN_IF_ERROR(withdrawal);
   if (*withdrawal) {
     return make_error(ErrorCode::kNotFound,

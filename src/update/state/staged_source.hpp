@@ -55,7 +55,8 @@ void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path
 
 /// Fails with ErrorCode::kNotFound if the source is marked as withdrawn, or if the console has since saved a
 /// record that moves the channel elsewhere.
-Result<> check_staged_source(const StateDirectory& state);
+/// `directory` holds the source.
+Result<> check_staged_source(const StateDirectory& state, const std::filesystem::path& directory);
 Result<> remove_staged_source(const StateDirectory& state);
 
 }  // namespace rankcast

@@ -92,16 +92,21 @@ void update_portable_records(const StateDirectory& state, bool has_statement,
                              const BlockSource& write_fields) {
   FileSystem& file_system = state.get_file_system();
   const std::filesystem::path path = state.get_output_path() / kPortableRecordsName;
+  const std::filesystem::path new_path = make_staging_path(path, "-new");
+  const auto confined_file_system = file_system.confine_changes(state.get_output_path(), {});
+  if (file_system.get_link_status(new_path).value_or(std::nullopt))
+    std::ignore = confined_file_system->remove_file(new_path);
   const auto status = file_system.get_link_status(path).value_or(std::nullopt);
   if (!has_statement && !status) return;
   if (has_statement && status && status->is_regular_file && has_state_fields(file_system, path, write_fields))
     return;
-  const auto confined_file_system = file_system.confine_changes(state.get_output_path(), {});
-  if (!has_statement ||
-      !write_unsynced_state_file(*confined_file_system, path, write_fields).and_then([](const auto& file) {
-        return file->sync_data();
-      }))
+  // A fetch that changes no file has no log, so no recovery would repeat an interrupted write.
+  if (!has_statement || !write_unsynced_state_file(*confined_file_system, new_path, write_fields)
+                             .and_then([](const auto& file) { return file->sync_data(); })
+                             .and_then([&] { return confined_file_system->rename_file(new_path, path); })) {
+    std::ignore = confined_file_system->remove_file(new_path);
     std::ignore = confined_file_system->remove_file(path);
+  }
   std::ignore = file_system.sync_directory(state.get_output_path());
 }
 
