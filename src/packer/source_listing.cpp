@@ -2,6 +2,7 @@
 
 #include <fnmatch.h>
 
+#include "content/name.hpp"
 #include "packer/portable_names.hpp"
 #include "update/plan/overridden_files.hpp"
 
@@ -27,6 +28,20 @@ bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root,
                                   .value_or(std::nullopt)
                                   .value_or(FileStatus())
                                   .is_directory);
+}
+
+/// A pattern that silently matches less than its author expects would publish the files.
+Result<> check_pattern(const std::string& pattern) {
+  const char* problem = nullptr;
+  if (pattern.empty() || trim_text(pattern).size() != pattern.size()) {
+    problem = "is empty, or starts or ends with white space";
+  } else if (pattern.find("**") != std::string::npos) {
+    problem = "has **; a pattern without a slash matches at any depth, and a directory includes its entries";
+  } else if (pattern.find('\\') != std::string::npos) {
+    problem = "has a backslash; separate names with /, and write [*] for a literal *";
+  }
+  if (problem == nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--exclude \"{}\" {}", pattern, problem);
 }
 
 Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
@@ -57,6 +72,7 @@ Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::f
 
 Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root,
                                             std::span<const std::string> excluded_patterns) {
+  for (const std::string& pattern : excluded_patterns) RANKCAST_RETURN_IF_ERROR(check_pattern(pattern));
   SourceListing listing;
   std::vector<EntryDescription> entries;
   std::vector<std::string> prefixes{""};

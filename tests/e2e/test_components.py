@@ -182,3 +182,9 @@ def test_commit_installs_nothing_if_the_channel_of_one_staged_component_has_move
     console.fetch_name("/game/stable", "--stage")
     console.run_command("commit")
     assert console.read_files() == {"game": "1", "moon": "2"}
+
+
+def test_exclusion_that_would_match_less_than_it_seems_to_is_refused(console):
+    for pattern, cause in (("**/*.pdb", "**"), ("*.pdb\r", "white space"), ("bin\\*.pdb", "backslash")):
+        publish = console.publish_files("/game/1", {"bin/x/a.pdb": ""}, "--exclude", pattern, expected_code=2)
+        assert cause in publish.read_stderr()
