@@ -13,7 +13,7 @@ class LinkRateMeter {
   void add_sample(const EndpointTable& table);
 
   /// Returns slices per second, or 0 while there are too few samples.
-  [[nodiscard]] double compute_rate_pps() const;
+  [[nodiscard]] double get_rate_pps() const { return rate_pps_; }
 
  private:
   struct Sample {
@@ -21,7 +21,10 @@ class LinkRateMeter {
     double goodput_pps = 0;
   };
 
+  [[nodiscard]] double compute_rate_pps() const;
+
   std::deque<Sample> samples_;
+  double rate_pps_ = 0;
   TimePoint progress_time_ = TimePoint::min();
 };
 

@@ -13,6 +13,11 @@ constexpr Duration kWaitingDemandInterval = 10s;
 /// A declaration is sent early if a rate has changed by more than a fifth, but at most this often.
 constexpr Duration kMinDemandInterval = 250ms;
 
+// A full link holds a queue of at least 1.5 ms for most of the time. A waiting face takes one sample per
+// second.
+constexpr Duration kMaxIdleQueueDelay = 500us;
+constexpr Duration kMinIdlePathTime = 3s;
+
 uint64_t to_content_rate_bps(double rate_pps) {
   return static_cast<uint64_t>(std::min<double>(rate_pps * kSliceBytes * CHAR_BIT, kMaxServiceQuantity));
 }
@@ -63,7 +68,11 @@ void ServiceClient::update_wait(TimePoint now, FaceId face_id, TimePoint progres
   const auto entry = declarations_.find(face_id);
   if (entry == declarations_.end()) return;
   Declaration& declaration = entry->second;
-  const FaceService& service = faces_->find_face(face_id)->service;
+  const FaceInfo& face = *faces_->find_face(face_id);
+  if (!declaration.is_waiting || face.latest_rtt == 0s || face.latest_rtt > face.min_rtt + kMaxIdleQueueDelay)
+    declaration.queue_time = now;
+  declaration.is_path_idle |= now >= declaration.queue_time + kMinIdlePathTime;
+  const FaceService& service = face.service;
   std::optional<TimePoint>& end_time = declaration.wait_end_time;
   if (end_time && progress_time > (service.is_waiting() ? *end_time : now - kPathUpdateInterval))
     end_time.reset();
@@ -103,9 +112,10 @@ void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, Servic
   }
 }
 
-void ServiceClient::declare_face(TimePoint now, FaceId face_id, const ServiceDemand& demand) {
+void ServiceClient::declare_face(TimePoint now, FaceId face_id, ServiceDemand demand) {
   if (const auto entry = declarations_.find(face_id); entry != declarations_.end()) {
     const Declaration& previous = entry->second;
+    demand.is_path_idle = previous.is_path_idle;
     Duration interval = previous.is_waiting ? kWaitingDemandInterval : kActiveDemandInterval;
     if (previous.demand.remaining_bytes - demand.remaining_bytes > previous.demand.remaining_bytes / 16)
       interval = kActiveDemandInterval;

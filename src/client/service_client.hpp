@@ -36,15 +36,17 @@ class ServiceClient final : private FaceListener {
     ServiceDemand demand;
     TimePoint send_time;
     std::optional<TimePoint>
-        wait_end_time;  ///< Twice the first wait that was announced since the last slice.
+        wait_end_time;     ///< Twice the first wait that was announced since the last slice.
+    TimePoint queue_time;  ///< The latest time at which the face has seen a queue, or has not waited.
     bool is_waiting = false;
+    bool is_path_idle = false;  ///< It stays set, because a served face builds a queue itself.
   };
 
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void update_wait(TimePoint now, FaceId face_id, TimePoint progress_time);
   void declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand);
-  void declare_face(TimePoint now, FaceId face_id, const ServiceDemand& demand);
+  void declare_face(TimePoint now, FaceId face_id, ServiceDemand demand);
 
   FaceTable* faces_;
   Consumer* consumer_;

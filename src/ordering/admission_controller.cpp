@@ -1,76 +1,120 @@
 #include "ordering/admission_controller.hpp"
 
-#include <cmath>
-#include <numeric>
-#include <span>
+#include <utility>
 
 namespace rankcast {
 namespace {
 
+constexpr double kSampleSeconds = to_seconds(kPortSampleInterval);
+
 /// Served consoles then get nearly their link rates, and can replace one that finishes at once.
 constexpr double kMinLoad = 1.15;
 
-/// With less demand over the send rate, ordering gains nothing.
+/// With less demand over the goodput, ordering gains nothing.
 constexpr double kMinCongestedLoad = 1.5;
-
-/// If a higher load does not restore the send rate, the capacity has fallen or is not that of one link.
-constexpr double kMaxLoad = 3;
-
-constexpr double kTargetUtilization = 0.97;
-
-// The relative change of the load per second: per unit of the utilization's error, and at most.
-constexpr double kLoadGain = 20;
-constexpr double kMaxLoadGrowth = 1.5;
-constexpr double kRecentSampleCount = 3;
 
 /// A shorter backlog ends before the load has fallen.
 constexpr double kMinBacklogSeconds = 5;
 
+/// The rate of a full port varies by less than this. A lower one raises the load.
+constexpr double kRateTolerance = 0.03;
+
+// The relative change of the load per second: per unit of the shortfall, and at most.
+constexpr double kLoadGain = 20;
+constexpr double kMaxLoadGrowth = 1.5;
+
+// The served consoles take up what others release only this fast. Each shortfall slows the descent, so that
+// the load stays longer above a value that has proved too low.
+constexpr double kMaxDescent = 0.6;
+constexpr double kMinDescent = 0.05;
+constexpr double kDescentFactor = 0.5;
+constexpr double kDescentRecoverySeconds = 6;
+
+/// How much the dips count once the first descent is over.
+constexpr double kDipWeight = 0.3;
+
+// A shortfall that lasts at this load shows that the capacity has fallen, or is not that of one link.
+constexpr double kMaxLoad = 2;
+constexpr double kMaxShortfallSeconds = 0.7;
+
+/// An attempt that has lasted this long makes the next one immediate.
+constexpr Duration kMinSuccessfulDuration = 20s;
+
+/// At the lowest load, the capacity follows a lower rate with this delay.
+constexpr double kCapacityMemorySeconds = 10;
+
+/// More loss shows that the port is full, although its rate has fallen.
+constexpr double kMaxLossRatio = 0.3;
+
+constexpr Duration kInitialRetryDelay = 8s;
+constexpr int kMaxRetryDoublings = 4;
+
 }  // namespace
 
-double AdmissionController::get_mean_rate(size_t count, size_t skipped_count) const {
-  const auto rates = std::span(send_rates_).subspan(skipped_count, count);
-  return std::accumulate(rates.begin(), rates.end(), 0.0) / static_cast<double>(count);
-}
-
 void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
-  std::shift_right(send_rates_.begin(), send_rates_.end(), 1);
-  send_rates_.front() = sample.send_rate;
-  if (is_ordering_) {
-    update_ordering(now, sample);
+  const double decay = get_peak_decay();
+  goodputs_.add_sample(sample.goodput, decay);
+  send_rates_.add_sample(sample.goodput + sample.loss_rate, decay);
+  if (is_ordering_ && get_capacity() > 0) {
+    update_load();
+    check_attempt(now, sample);
   } else {
     update_equal_sharing(now, sample);
   }
 }
 
-void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& sample) {
-  capacity_ = get_mean_rate(kSamplesPerPeriod);
-  const bool is_congested = capacity_ > 0 && sample.demand_rate > kMinCongestedLoad * capacity_ &&
-                            sample.backlog_bytes > kMinBacklogSeconds * capacity_;
-  congested_count_ = is_congested ? congested_count_ + 1 : 0;
-  const bool is_steady = std::abs(get_mean_rate(kSamplesPerPeriod / 2) - capacity_) < 0.03 * capacity_;
-  if (congested_count_ < kSamplesPerPeriod || !is_steady || now < retry_time_) return;
-  is_ordering_ = true;
-  load_ = sample.demand_rate / capacity_;
-  shortfall_count_ = 0;
-  ++failure_count_;
+double AdmissionController::get_peak_decay() const {
+  if (!is_ordering_ || goodputs_.get_mean() < (1 - kMaxLossRatio) * send_rates_.get_mean()) return 1;
+  return load_ <= kMinLoad ? kSampleSeconds / kCapacityMemorySeconds : 0;
 }
 
-void AdmissionController::update_ordering(TimePoint now, const PortSample& sample) {
-  const double interval_s = to_seconds(kPortSampleInterval);
-  const double period_rate = get_mean_rate(kSamplesPerPeriod);
-  capacity_ =
-      std::max(period_rate, std::lerp(capacity_, period_rate, load_ <= kMinLoad ? interval_s / 10 : 0));
-  const double error =
-      kTargetUtilization - (get_mean_rate(static_cast<size_t>(kRecentSampleCount)) / capacity_);
-  load_ = std::max(kMinLoad, load_ * std::exp(interval_s * std::min(kLoadGain * error, kMaxLoadGrowth)));
-  if (load_ <= kMinCongestedLoad) failure_count_ = 0;
-  shortfall_count_ = load_ < kMaxLoad ? 0 : shortfall_count_ + (error > 0 ? 1 : 0);
-  const bool is_all_admitted = get_admitted_rate() > 1.2 * sample.demand_rate;
-  if (!is_all_admitted && shortfall_count_ < kSamplesPerPeriod) return;
+void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& sample) {
+  const double capacity = get_capacity();
+  const bool is_congested = capacity > 0 && sample.demand_rate > kMinCongestedLoad * capacity &&
+                            sample.backlog_bytes > kMinBacklogSeconds * capacity;
+  congested_count_ = is_congested ? congested_count_ + 1 : 0;
+  const bool is_steady =
+      std::abs(goodputs_.get_mean(kSamplesPerPeriod / 2) - capacity) < kRateTolerance * capacity;
+  is_ordering_ = congested_count_ >= kSamplesPerPeriod && is_steady && now >= retry_time_;
+  if (!is_ordering_) return;
+  start_time_ = now;
+  is_confirmed_ = false;
+  confirming_count_ = 0;
+  load_ = sample.demand_rate / capacity;
+  descent_ = kMaxDescent;
+  shortfall_ = shortfall_time_s_ = 0;
+}
+
+void AdmissionController::update_load() {
+  const double utilization =
+      std::lerp(std::max(goodputs_.get_recovered_utilization(), send_rates_.get_recovered_utilization()),
+                std::max(goodputs_.get_mean_utilization(), send_rates_.get_mean_utilization()),
+                is_confirmed_ ? kDipWeight : 0);
+  const bool had_shortfall = std::exchange(shortfall_, 1 - kRateTolerance - utilization) > 0;
+  if (shortfall_ > 0 && !had_shortfall) descent_ *= kDescentFactor;
+  descent_ =
+      std::clamp(descent_ * std::exp(kSampleSeconds / kDescentRecoverySeconds), kMinDescent, kMaxDescent);
+  const double growth = shortfall_ > 0 ? std::min(kLoadGain * shortfall_, kMaxLoadGrowth)
+                                       : descent_ * shortfall_ / kRateTolerance;
+  load_ = std::max(kMinLoad, load_ * std::exp(kSampleSeconds * growth));
+}
+
+void AdmissionController::check_attempt(TimePoint now, const PortSample& sample) {
+  // The window of the utilization must have passed at the low load.
+  const bool is_load_low = load_ <= std::max(kMinCongestedLoad, sample.demand_rate / get_capacity() / 3);
+  confirming_count_ = is_load_low && shortfall_ < 0 ? confirming_count_ + 1 : 0;
+  is_confirmed_ |= confirming_count_ > kSamplesPerPeriod;
+  if (now >= start_time_ + kMinSuccessfulDuration) failure_count_ = 0;
+  if (load_ > kMaxLoad && shortfall_ > 0) shortfall_time_s_ += kSampleSeconds;
+  if (load_ <= kMinLoad) shortfall_time_s_ = 0;
+  if (get_admitted_rate() < kMinLoad * sample.demand_rate && shortfall_time_s_ < kMaxShortfallSeconds) return;
   is_ordering_ = false;
   congested_count_ = 0;
-  retry_time_ = failure_count_ == 0 ? now : now + apply_doublings(4s, failure_count_ - 1, 4);
+  const bool has_demand_remained = sample.demand_rate > kMinCongestedLoad * get_goodput();
+  if (shortfall_ <= 0 || !has_demand_remained) return;
+  // After a confirmed attempt, the capacity has probably fallen.
+  if (failure_count_++ > 0 || !is_confirmed_)
+    retry_time_ = now + apply_doublings(kInitialRetryDelay, failure_count_ - 1, kMaxRetryDoublings);
 }
 
 }  // namespace rankcast

@@ -1,19 +1,15 @@
 // Learns the capacity of a port, and decides how much demand to admit: the least that keeps the port full.
-// Rates are bytes per second.
+// It sees only the rates of all consoles together, so any limit that they share is a port.
 #pragma once
 
-#include <array>
-
-#include "wire/probe_schedule.hpp"
+#include "ordering/rate_history.hpp"
 
 namespace rankcast {
 
-/// The probes modulate the send rate, so its mean must cover whole probe periods.
-inline constexpr size_t kSamplesPerPeriod = 8;
-inline constexpr Duration kPortSampleInterval = kProbePeriod / kSamplesPerPeriod;
-
+/// Rates are content bytes per second.
 struct PortSample {
-  double send_rate = 0;
+  double goodput = 0;
+  double loss_rate = 0;
   double demand_rate = 0;  ///< What the links of all consoles could take, those of the waiting ones included.
   double backlog_bytes = 0;
 };
@@ -25,24 +21,34 @@ class AdmissionController {
 
   /// Returns whether the port is the bottleneck, as far as the samples show.
   [[nodiscard]] bool is_port_full() const { return is_ordering_; }
-  [[nodiscard]] double get_capacity() const { return capacity_; }
+  [[nodiscard]] bool is_rate_confirmed() const { return is_ordering_ && is_confirmed_; }
+  [[nodiscard]] double get_goodput() const { return goodputs_.get_mean(); }
+  [[nodiscard]] double get_capacity() const { return goodputs_.get_peak(); }
 
   /// Returns the sum of the link rates to admit. Requires is_port_full().
-  [[nodiscard]] double get_admitted_rate() const { return load_ * capacity_; }
+  [[nodiscard]] double get_admitted_rate() const { return load_ * get_capacity(); }
 
  private:
-  /// Returns the mean of `count` send rates, without the latest `skipped_count`.
-  [[nodiscard]] double get_mean_rate(size_t count, size_t skipped_count = 0) const;
+  [[nodiscard]] double get_peak_decay() const;
   void update_equal_sharing(TimePoint now, const PortSample& sample);
-  void update_ordering(TimePoint now, const PortSample& sample);
+  void update_load();
+  void check_attempt(TimePoint now, const PortSample& sample);
 
-  std::array<double, kSamplesPerPeriod> send_rates_{};  // The latest is first.
-  double capacity_ = 0;
-  double load_ = 0;  // The admitted rate over `capacity_`.
+  // The goodput varies with the random loss of the served consoles, and the send rate with the drops at the
+  // port. The port is full if either is at its peak.
+  RateHistory goodputs_;
+  RateHistory send_rates_;
+
+  double load_ = 0;              // The admitted rate over the capacity.
+  double descent_ = 0;           // The relative decrease of `load_` per second, while the port is full.
+  double shortfall_ = 0;         // Of the utilization, beyond the tolerance.
+  double shortfall_time_s_ = 0;  // With a shortfall at a high load.
   bool is_ordering_ = false;
-  size_t congested_count_ = 0;  // Consecutive samples.
-  size_t shortfall_count_ = 0;  // Samples with a high load and a low send rate.
-  int failure_count_ = 0;       // Consecutive attempts that have not reached a low load.
+  bool is_confirmed_ = false;   // This attempt has kept the port full at a low load.
+  size_t congested_count_ = 0;  // Consecutive samples, like `confirming_count_`.
+  size_t confirming_count_ = 0;
+  int failure_count_ = 0;  // Consecutive attempts that have ended with a shortfall.
+  TimePoint start_time_;
   TimePoint retry_time_ = TimePoint::min();
 };
 

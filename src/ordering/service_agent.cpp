@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "congestion/path_model.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -49,9 +51,7 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   for (auto grant = grants.begin(); auto& [face_id, client] : clients_)
     apply_grant(now, face_id, client, *grant++);
   report_time_ = now;
-  next_report_time_ =
-      clients_.empty() ? kNoDeadline
-                       : std::max(next_report_time_, now - (kPortSampleInterval / 2)) + kPortSampleInterval;
+  next_report_time_ = clients_.empty() ? kNoDeadline : get_next_sample_time(now, next_report_time_);
   return next_report_time_;
 }
 
@@ -66,12 +66,10 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
           ? 1
           : std::lerp(client.backlog_fraction, is_backlogged ? 1.0 : 0.0, 1.0 / kSamplesPerPeriod);
   const double loss_rate = to_rate(client.counts.lost_slice_count - previous.lost_slice_count);
-  FaceReport report{
-      .demand = client.demand,
-      .address = get_quota_address(faces_->find_face(face_id)->path.remote.ip),
-      .send_rate = loss_rate + to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
-      .loss_rate = loss_rate,
-      .is_backlogged = client.backlog_fraction > 0.5};
+  FaceReport report{.demand = client.demand,
+                    .goodput = to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
+                    .loss_rate = loss_rate,
+                    .is_backlogged = client.backlog_fraction > 0.5};
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;
@@ -81,7 +79,12 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
 }
 
 void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant) {
-  faces_->set_send_rate_limit(face_id, grant.rate_limit / kSliceBytes);
+  // Equal sharing gives each face the same goodput, so a face may also send the repairs of the supported
+  // loss.
+  const double loss_ratio = static_cast<double>(client.counts.lost_slice_count) /
+                            static_cast<double>(client.counts.sent_slice_count + 1);
+  faces_->set_send_rate_limit(face_id,
+                              grant.rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
   const ServiceStatus& status = grant.status;
   const Duration elapsed_time = now - client.status_time;
   const Duration error = std::chrono::abs(client.status.finish_delay - elapsed_time - status.finish_delay);

@@ -1,0 +1,90 @@
+#include "ordering/console_table.hpp"
+
+#include <climits>
+
+namespace rankcast {
+namespace {
+
+/// The model lets a face without a declaration exceed its present rate by this factor, so that it can grow.
+constexpr double kUndeclaredGrowth = 1.25;
+
+/// A console may receive this multiple of its declared size, for hash pages and repeated generations.
+constexpr double kMaxSizeRatio = 1.25;
+
+/// A remainder counts in the backlog as at most this multiple of the upper quintile, because it can be false.
+constexpr double kMaxBacklogRatio = 4;
+
+constexpr double kMinWeight = 0.01;
+constexpr double kGoodputWeight = 1.0 / kSamplesPerPeriod;
+
+double to_byte_rate(uint64_t rate_bps) { return static_cast<double>(rate_bps) / CHAR_BIT; }
+
+bool has_exceeded_size(const Console& console, const ServiceDemand& demand) {
+  return console.delivered_bytes > kMaxSizeRatio * static_cast<double>(demand.total_bytes);
+}
+
+}  // namespace
+
+const Console* ConsoleTable::find_console(const FaceReport& report) const {
+  const auto entry = report.demand ? consoles_.find(report.demand->fetch_id) : consoles_.end();
+  return entry == consoles_.end() || has_exceeded_size(entry->second, *report.demand) ? nullptr
+                                                                                      : &entry->second;
+}
+
+void ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s) {
+  for (auto& [fetch_id, console] : consoles_) {
+    console.face_count = 0;
+    console.demand_rate = 0;
+    console.mean_goodput *= 1 - kGoodputWeight;
+  }
+  undeclared_fetches_.clear();
+  totals_ = {};
+  for (const std::vector<FaceReport>& worker_reports : reports) {
+    for (const FaceReport& report : worker_reports) add_report(report, interval_s);
+  }
+}
+
+void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
+  totals_.goodput += report.goodput;
+  totals_.loss_rate += report.loss_rate;
+  if (!report.demand) {
+    totals_.demand_rate += report.goodput;
+    if (report.goodput > 0) undeclared_fetches_.push_back({kUndeclaredGrowth * report.goodput, 1, INFINITY});
+    return;
+  }
+  Console& console = consoles_[report.demand->fetch_id];
+  ServiceDemand& demand = console.demand;
+  if (console.face_count++ == 0) {
+    demand = *report.demand;
+  } else {
+    demand.face_rate_bps += report.demand->face_rate_bps;
+    demand.remaining_bytes = std::min(demand.remaining_bytes, report.demand->remaining_bytes);
+  }
+  console.mean_goodput += kGoodputWeight * report.goodput;
+  console.delivered_bytes += report.goodput * interval_s;
+  const double free_rate = to_byte_rate(report.demand->free_rate_bps);
+  console.demand_rate += report.is_backlogged ? free_rate : std::min(free_rate, report.goodput);
+  console.fetch.max_rate = std::max({to_byte_rate(demand.console_rate_bps), console.mean_goodput, 1.0});
+  console.fetch.weight =
+      std::clamp(to_byte_rate(demand.face_rate_bps) / std::max(to_byte_rate(demand.console_rate_bps), 1.0),
+                 kMinWeight, 1.0);
+}
+
+PortSample ConsoleTable::make_sample(double capacity) const {
+  PortSample sample = totals_;
+  std::vector<const Console*> consoles;
+  for (const auto& [fetch_id, console] : consoles_) {
+    if (console.face_count > 0) consoles.push_back(&console);
+  }
+  if (consoles.empty()) return sample;
+  const auto quintile = consoles.begin() + (std::ssize(consoles) * 4 / 5);
+  std::ranges::nth_element(consoles, quintile, {}, &Console::get_remaining_bytes);
+  const double max_bytes = kMaxBacklogRatio * (*quintile)->get_remaining_bytes();
+  for (const Console* console : consoles) {
+    sample.demand_rate += std::min(console->demand_rate, capacity);
+    sample.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);
+  }
+  return sample;
+}
+
+}  // namespace rankcast

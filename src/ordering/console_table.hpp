@@ -1,0 +1,69 @@
+// Combines the reports of a router's client faces into consoles. Rates are content bytes per second.
+#pragma once
+
+#include <cmath>
+#include <map>
+#include <span>
+
+#include "ordering/admission_controller.hpp"
+#include "ordering/equal_share_model.hpp"
+#include "wire/service_messages.hpp"
+
+namespace rankcast {
+
+/// The state of one client face. Its rates cover the time since its previous report.
+struct FaceReport {
+  std::optional<ServiceDemand> demand;  ///< Its age and remainder are current.
+  double goodput = 0;                   ///< As the console has reported it, so the port has paced it.
+  double loss_rate = 0;
+  bool is_backlogged = false;  ///< It usually has queued slices, so the upstream does not limit it.
+};
+
+/// All faces that declare one fetch.
+struct Console {
+  // ConsoleTable sets these.
+  ServiceDemand demand;  ///< `face_rate_bps` is the sum over the faces.
+  size_t face_count = 0;
+  double demand_rate = 0;   ///< What it takes of the port if it is served.
+  double mean_goodput = 0;  ///< Over about one probe period.
+  double delivered_bytes = 0;
+
+  // DeadlineTracker sets these, except for the rate and the weight of `fetch`.
+  VirtualFetch fetch;
+  bool is_in_model = false;
+  double deadline_s = 0;
+  double max_deadline_s = INFINITY;  ///< What its measured rate under equal sharing would have met.
+
+  // admit_consoles() sets these.
+  bool is_urgent = false;
+  ServiceStatus status;
+
+  [[nodiscard]] double get_remaining_bytes() const { return static_cast<double>(demand.remaining_bytes); }
+};
+
+class ConsoleTable {
+ public:
+  /// `reports` has one entry per worker. A console without faces keeps its entry.
+  void update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s);
+
+  /// `capacity` limits the demand of each console.
+  [[nodiscard]] PortSample make_sample(double capacity) const;
+
+  /// By ServiceDemand::fetch_id.
+  std::map<uint64_t, Console>& get_consoles() { return consoles_; }
+
+  /// Returns nullptr if the face gets an equal share, because it declares nothing or has exceeded its size.
+  [[nodiscard]] const Console* find_console(const FaceReport& report) const;
+
+  /// Returns an endless fetch for each face that gets an equal share.
+  std::vector<VirtualFetch>& get_undeclared_fetches() { return undeclared_fetches_; }
+
+ private:
+  void add_report(const FaceReport& report, double interval_s);
+
+  std::map<uint64_t, Console> consoles_;
+  std::vector<VirtualFetch> undeclared_fetches_;
+  PortSample totals_;  // Without the demand of `consoles_`.
+};
+
+}  // namespace rankcast

@@ -1,0 +1,81 @@
+#include "ordering/deadline_tracker.hpp"
+
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// Equal shares differ by less than this factor, except in the first seconds of a face.
+constexpr double kShareTolerance = 1.25;
+
+/// A console that has left stays in the model for its lead. Otherwise each finish would advance all
+/// deadlines.
+void retain_lead(Console& console) {
+  console.fetch.remaining_bytes = std::min(console.fetch.remaining_bytes - console.get_remaining_bytes(),
+                                           console.delivered_bytes / console.fetch.weight);
+  console.status = {};
+  console.is_urgent = false;
+}
+
+}  // namespace
+
+void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double capacity,
+                                       ConsoleTable& table) {
+  std::vector<Console*> new_consoles;
+  for (auto& [fetch_id, console] : table.get_consoles()) {
+    const bool has_faces = console.face_count > 0;
+    if (std::exchange(console.is_in_model, has_faces) == has_faces) continue;
+    if (has_faces) {
+      console.fetch.remaining_bytes = console.get_remaining_bytes() + console.fetch.remaining_bytes;
+      new_consoles.push_back(&console);
+    } else {
+      retain_lead(console);
+    }
+  }
+  std::erase_if(table.get_consoles(), [](const auto& entry) {
+    return entry.second.face_count == 0 && entry.second.fetch.remaining_bytes <= 0;
+  });
+  std::vector<VirtualFetch*> fetches;
+  fetches.reserve(table.get_undeclared_fetches().size() + table.get_consoles().size());
+  for (VirtualFetch& fetch : table.get_undeclared_fetches()) fetches.push_back(&fetch);
+  for (auto& [fetch_id, console] : table.get_consoles()) fetches.push_back(&console.fetch);
+  EqualShareModel model(std::move(fetches), capacity);
+  fair_rate_ = model.compute_fair_rate();
+  const double now_s = to_seconds(now.time_since_epoch());
+  for (Console* console : new_consoles) add_to_model(now_s, *console);
+  model.advance_time(interval_s);
+  if (now < projection_time_ + kProbePeriod) return;
+  projection_time_ = now;
+  model.project_finish_delays();
+  for (auto& [fetch_id, console] : table.get_consoles()) {
+    if (console.fetch.remaining_bytes > 0)
+      console.deadline_s = std::min(console.max_deadline_s, now_s + console.fetch.finish_delay_s);
+  }
+}
+
+// The order follows the start of the fetch, so neither a slow handshake nor a change of router costs a turn.
+void DeadlineTracker::add_to_model(double now_s, Console& console) const {
+  VirtualFetch& fetch = console.fetch;
+  const double rate = std::min(fair_rate_, fetch.max_rate);
+  const double credit_bytes = to_seconds(console.demand.age) * rate;
+  fetch.remaining_bytes =
+      std::clamp(static_cast<double>(console.demand.total_bytes) - credit_bytes, 0.0, fetch.remaining_bytes);
+  console.deadline_s = now_s + (fetch.remaining_bytes / rate);
+}
+
+void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) {
+  for (auto& [fetch_id, console] : table.get_consoles()) {
+    console.max_deadline_s = to_seconds(now.time_since_epoch()) +
+                             (kShareTolerance * console.get_remaining_bytes() / (console.mean_goodput + 1));
+  }
+}
+
+void DeadlineTracker::reset_model(ConsoleTable& table) {
+  std::erase_if(table.get_consoles(), [](const auto& entry) { return entry.second.face_count == 0; });
+  for (auto& [fetch_id, console] : table.get_consoles()) {
+    console.is_in_model = false;
+    console.fetch.remaining_bytes = 0;
+  }
+}
+
+}  // namespace rankcast

@@ -1,0 +1,53 @@
+// The recent samples of one rate of a port, and its peak.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <span>
+
+#include "wire/probe_schedule.hpp"
+
+namespace rankcast {
+
+/// The probes modulate the send rate, so its mean must cover whole probe periods.
+inline constexpr size_t kSamplesPerPeriod = 8;
+inline constexpr Duration kPortSampleInterval = kProbePeriod / kSamplesPerPeriod;
+
+/// Returns the time of the sample after one that was due at `due_time`. A short delay causes no drift.
+constexpr TimePoint get_next_sample_time(TimePoint now, TimePoint due_time) {
+  return std::max(due_time, now - (kPortSampleInterval / 2)) + kPortSampleInterval;
+}
+
+class RateHistory {
+ public:
+  /// If the mean is below the peak, the peak moves towards it by the fraction `decay`.
+  void add_sample(double rate, double decay) {
+    std::shift_right(rates_.begin(), rates_.end(), 1);
+    rates_.front() = rate;
+    peak_ = std::max(get_mean(), std::lerp(peak_, get_mean(), decay));
+  }
+
+  /// Returns the mean of `count` samples, without the latest `skipped_count`.
+  [[nodiscard]] double get_mean(size_t count = kSamplesPerPeriod, size_t skipped_count = 0) const {
+    const auto rates = std::span(rates_).subspan(skipped_count, count);
+    return std::accumulate(rates.begin(), rates.end(), 0.0) / static_cast<double>(count);
+  }
+
+  /// Returns the highest mean of a whole period.
+  [[nodiscard]] double get_peak() const { return peak_; }
+  [[nodiscard]] double get_mean_utilization() const { return get_mean() / peak_; }
+
+  /// Returns the utilization between the dips that follow each change of the served consoles.
+  [[nodiscard]] double get_recovered_utilization() const {
+    double rate = 0;
+    for (size_t index = 0; index + 2 <= kSamplesPerPeriod; ++index) rate = std::max(rate, get_mean(2, index));
+    return std::min(1.0, rate / peak_);
+  }
+
+ private:
+  std::array<double, kSamplesPerPeriod> rates_{};  // The latest is first.
+  double peak_ = 0;
+};
+
+}  // namespace rankcast
