@@ -9,6 +9,8 @@ FIBRE_MBPS = (6, 72)
 MEAN_FIBRE_MBPS = 26.6
 MEAN_HOTSPOT_MBPS = 4.3
 
+SIZE_FACTORS = [[1.0], [0.75, 1.0, 1.25], [0.4, 1.0, 1.6]]
+
 
 @dataclass
 class Crowd:
@@ -101,7 +103,7 @@ def generate_crowd(seed: int) -> Crowd:
     mean_bytes = port_mbps * router_count * 80e6 / 8 / 1.1 / console_count
     crowd = Crowd("", console_count, router_count, port_mbps, has_hotspots=has_hotspots,
                   sizes_bytes=[round(mean_bytes * factor)
-                               for factor in generator.choice([[1], [0.75, 1, 1.25], [0.4, 1, 1.6]])],
+                               for factor in generator.choice(SIZE_FACTORS)],
                   arrival_s=generator.choice([2, 10, 30]), is_warm=generator.random() < 0.3)
     fault_names = generator.choices(["crash", "slowdown"], k=generator.choice([0, 1, 1, 2]))
     for name in fault_names:
@@ -109,7 +111,7 @@ def generate_crowd(seed: int) -> Crowd:
         crowd.faults.append(format_crash(*fault) if name == "crash"
                             else format_slowdown(*fault, generator.choice([0.1, 0.5])))
     crowd.description = ", ".join([f"{load:.1f} times {router_count} ports", f"{console_count} consoles",
-                                   *["hotspots"] * has_hotspots, *fault_names])
+                                   *(["hotspots"] if has_hotspots else []), *fault_names])
     return crowd
 
 

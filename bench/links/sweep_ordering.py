@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs crowds at full ports, and compares them with the ordered fluid schedule and with the pooled fair times.
+"""Runs crowds at full ports, and compares them with the ordered fluid schedule and the pooled fair times.
 By default, each seed is a random crowd. Run scripts/build first."""
 
 import argparse

@@ -33,6 +33,17 @@ std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   return fmt::format("{} of {} B", part_bytes, total_bytes);
 }
 
+/// Returns the bytes that the fetch has yet to receive, or 0 while that is unknown. Compression and deltas
+/// make them fewer than the missing bytes of the output, by about the ratio so far.
+uint64_t estimate_remaining_download(const FetchProgress& progress, uint64_t received_bytes) {
+  if (progress.verified_bytes <= progress.resumed_bytes || progress.size_bytes <= progress.verified_bytes)
+    return 0;
+  const double ratio = static_cast<double>(received_bytes) /
+                       static_cast<double>(progress.verified_bytes - progress.resumed_bytes);
+  return static_cast<uint64_t>(std::min(ratio, 1.0) *
+                               static_cast<double>(*progress.size_bytes - progress.verified_bytes));
+}
+
 std::string describe_nack(NackReason reason) {
   switch (reason) {
     case NackReason::kNoRoute:
@@ -109,6 +120,7 @@ void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
   if (result_) return;
   last_progress_time_ = now;
   --requested_count_;
+  if (generation) received_bytes_ += generation->get_size();
   if (optional_requests_.erase(key) > 0 && generation) started_optional_contents_.insert(key.content_id);
   if (generation && key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
   output_->handle_generation(now, key, std::move(generation));
@@ -323,9 +335,11 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
       !resolver_->is_waiting())
     paths_->probe_all_routers(now);
-  if (const FetchProgress progress = get_progress(); progress.size_bytes)
+  if (const FetchProgress progress = get_progress(); progress.size_bytes) {
     paths_->set_remaining_bytes(*progress.size_bytes -
                                 std::min(*progress.size_bytes, progress.verified_bytes));
+    paths_->set_download_size(received_bytes_, estimate_remaining_download(progress, received_bytes_));
+  }
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));

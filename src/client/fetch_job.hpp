@@ -100,7 +100,8 @@ class FetchJob final : private FetchOutputListener {
   std::shared_ptr<const Manifest> manifest_;
   Resolution resolution_;
   GenerationIndex data_generation_count_ = 0;
-  size_t requested_count_ = 0;  ///< Generations that the output has requested and not received.
+  size_t requested_count_ = 0;   ///< Generations that the output has requested and not received.
+  uint64_t received_bytes_ = 0;  // Of all contents.
   std::set<ContentId> requested_contents_;
   std::set<GenerationKey> optional_requests_;
   std::set<ContentId> started_optional_contents_;  ///< A generation of each has arrived.

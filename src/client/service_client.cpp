@@ -44,9 +44,9 @@ void ServiceClient::begin_fetch(uint64_t fetch_id) {
   start_time_.reset();
 }
 
-void ServiceClient::set_remaining_bytes(uint64_t size_bytes) {
-  demand_.remaining_bytes = size_bytes;
-  demand_.total_bytes = std::max(demand_.total_bytes, size_bytes);
+void ServiceClient::set_download_size(uint64_t received_bytes, uint64_t remaining_bytes) {
+  demand_.remaining_bytes = remaining_bytes;
+  demand_.total_bytes = received_bytes + remaining_bytes;
 }
 
 bool ServiceClient::is_waiting(FaceId face_id) const {
@@ -117,8 +117,7 @@ void ServiceClient::declare_face(TimePoint now, FaceId face_id, ServiceDemand de
     const Declaration& previous = entry->second;
     demand.is_path_idle = previous.is_path_idle;
     Duration interval = previous.is_waiting ? kWaitingDemandInterval : kActiveDemandInterval;
-    if (previous.demand.remaining_bytes - demand.remaining_bytes > previous.demand.remaining_bytes / 16)
-      interval = kActiveDemandInterval;
+    if (16 * demand.remaining_bytes < 15 * previous.demand.remaining_bytes) interval = kActiveDemandInterval;
     if (has_changed_significantly(previous.demand, demand)) {
       interval = kMinDemandInterval;
     } else if (demand.remaining_bytes == 0) {

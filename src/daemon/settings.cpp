@@ -109,7 +109,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
       {"state-directory", "DIRECTORY",
        "Keeps revocations across restarts (default: that of --disk-cache, or "
        "~/.local/state/rankcast-router)"},
-      {"service", "POLICY", "How consoles share a full port: ordered or equal (default: equal)"},
+      {"service", "POLICY", "How consoles share a full port: ordered or equal (default: ordered)"},
       {"egress-limit", "RATE", "Most traffic to all clients together, such as 10Gbit/s (default: none)"},
       {"max-tcp-connections", "N", "Most clients over TCP; 0 disables TCP (default: 20000)"},
       {"tls-certificate", "FILE", "PEM certificate chain and key for TCP (default: a self-signed one)"},

@@ -55,10 +55,7 @@ struct RouterOptions {
   ExecutorQueues hash_executor;  ///< See ConsumerOptions. Runs its completions on the thread of worker 0.
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
-
-  /// Ordering shortens the mean fetch at a full port about 1.5 times (journal/ordered-service.md). It is off
-  /// until it has passed the tests of faults and of several routers.
-  ServicePolicy service_policy = ServicePolicy::kEqual;
+  ServicePolicy service_policy = ServicePolicy::kOrdered;
   DiscoveryOptions discovery;
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.

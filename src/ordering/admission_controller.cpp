@@ -43,6 +43,9 @@ constexpr Duration kMinSuccessfulDuration = 20s;
 /// At the lowest load, the capacity follows a lower rate with this delay.
 constexpr double kCapacityMemorySeconds = 10;
 
+/// A higher capacity means that the port has recovered, or that a new console does not cross the bottleneck.
+constexpr double kMaxCapacityGrowth = 1.2;
+
 /// More loss shows that the port is full, although its rate has fallen.
 constexpr double kMaxLossRatio = 0.3;
 
@@ -73,11 +76,14 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   const bool is_congested = capacity > 0 && sample.demand_rate > kMinCongestedLoad * capacity &&
                             sample.backlog_bytes > kMinBacklogSeconds * capacity;
   congested_count_ = is_congested ? congested_count_ + 1 : 0;
-  const bool is_steady =
-      std::abs(goodputs_.get_mean(kSamplesPerPeriod / 2) - capacity) < kRateTolerance * capacity;
+  // After an attempt, the consoles that have waited need longer to reach their shares.
+  const double other_rate = load_ == 0 ? goodputs_.get_mean(kSamplesPerPeriod / 2)
+                                       : goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
+  const bool is_steady = std::abs(other_rate - capacity) < kRateTolerance * capacity;
   is_ordering_ = congested_count_ >= kSamplesPerPeriod && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
   start_time_ = now;
+  min_capacity_ = capacity;
   is_confirmed_ = false;
   confirming_count_ = 0;
   load_ = sample.demand_rate / capacity;
@@ -107,7 +113,10 @@ void AdmissionController::check_attempt(TimePoint now, const PortSample& sample)
   if (now >= start_time_ + kMinSuccessfulDuration) failure_count_ = 0;
   if (load_ > kMaxLoad && shortfall_ > 0) shortfall_time_s_ += kSampleSeconds;
   if (load_ <= kMinLoad) shortfall_time_s_ = 0;
-  if (get_admitted_rate() < kMinLoad * sample.demand_rate && shortfall_time_s_ < kMaxShortfallSeconds) return;
+  min_capacity_ = std::min(min_capacity_, get_capacity());
+  if (get_admitted_rate() < kMinLoad * sample.demand_rate && shortfall_time_s_ < kMaxShortfallSeconds &&
+      goodputs_.get_mean(kSamplesPerPeriod / 2) < kMaxCapacityGrowth * min_capacity_)
+    return;
   is_ordering_ = false;
   congested_count_ = 0;
   const bool has_demand_remained = sample.demand_rate > kMinCongestedLoad * get_goodput();

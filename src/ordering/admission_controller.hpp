@@ -39,6 +39,7 @@ class AdmissionController {
   RateHistory goodputs_;
   RateHistory send_rates_;
 
+  double min_capacity_ = 0;      // During this attempt.
   double load_ = 0;              // The admitted rate over the capacity.
   double descent_ = 0;           // The relative decrease of `load_` per second, while the port is full.
   double shortfall_ = 0;         // Of the utilization, beyond the tolerance.

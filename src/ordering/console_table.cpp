@@ -1,6 +1,7 @@
 #include "ordering/console_table.hpp"
 
 #include <climits>
+#include <functional>
 
 namespace rankcast {
 namespace {
@@ -11,8 +12,8 @@ constexpr double kUndeclaredGrowth = 1.25;
 /// A console may receive this multiple of its declared size, for hash pages and repeated generations.
 constexpr double kMaxSizeRatio = 1.25;
 
-/// A remainder counts in the backlog as at most this multiple of the upper quintile, because it can be false.
-constexpr double kMaxBacklogRatio = 4;
+/// A size or a rate counts as at most this multiple of the upper quintile, because it can be false.
+constexpr double kMaxOutlierRatio = 4;
 
 constexpr double kMinWeight = 0.01;
 constexpr double kGoodputWeight = 1.0 / kSamplesPerPeriod;
@@ -23,6 +24,13 @@ bool has_exceeded_size(const Console& console, const ServiceDemand& demand) {
   return console.delivered_bytes > kMaxSizeRatio * static_cast<double>(demand.total_bytes);
 }
 
+/// Reorders `consoles`, which is not empty.
+double compute_outlier_limit(std::vector<Console*>& consoles, auto get_value) {
+  const auto quintile = consoles.begin() + (std::ssize(consoles) * 4 / 5);
+  std::ranges::nth_element(consoles, quintile, {}, get_value);
+  return kMaxOutlierRatio * std::invoke(get_value, *quintile);
+}
+
 }  // namespace
 
 const Console* ConsoleTable::find_console(const FaceReport& report) const {
@@ -31,7 +39,8 @@ const Console* ConsoleTable::find_console(const FaceReport& report) const {
                                                                                       : &entry->second;
 }
 
-void ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s) {
+PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s,
+                                         double capacity) {
   for (auto& [fetch_id, console] : consoles_) {
     console.face_count = 0;
     console.demand_rate = 0;
@@ -42,6 +51,7 @@ void ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>> repo
   for (const std::vector<FaceReport>& worker_reports : reports) {
     for (const FaceReport& report : worker_reports) add_report(report, interval_s);
   }
+  return add_demands(capacity);
 }
 
 void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
@@ -55,6 +65,12 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
   Console& console = consoles_[report.demand->fetch_id];
   ServiceDemand& demand = console.demand;
   if (console.face_count++ == 0) {
+    // An update learns its size as it proceeds.
+    if (console.is_in_model) {
+      console.fetch.remaining_bytes =
+          std::max(0.0, console.fetch.remaining_bytes + static_cast<double>(report.demand->total_bytes) -
+                            static_cast<double>(demand.total_bytes));
+    }
     demand = *report.demand;
   } else {
     demand.face_rate_bps += report.demand->face_rate_bps;
@@ -70,21 +86,20 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
                  kMinWeight, 1.0);
 }
 
-PortSample ConsoleTable::make_sample(double capacity) const {
-  PortSample sample = totals_;
-  std::vector<const Console*> consoles;
-  for (const auto& [fetch_id, console] : consoles_) {
+PortSample ConsoleTable::add_demands(double capacity) {
+  std::vector<Console*> consoles;
+  for (auto& [fetch_id, console] : consoles_) {
     if (console.face_count > 0) consoles.push_back(&console);
   }
-  if (consoles.empty()) return sample;
-  const auto quintile = consoles.begin() + (std::ssize(consoles) * 4 / 5);
-  std::ranges::nth_element(consoles, quintile, {}, &Console::get_remaining_bytes);
-  const double max_bytes = kMaxBacklogRatio * (*quintile)->get_remaining_bytes();
-  for (const Console* console : consoles) {
-    sample.demand_rate += std::min(console->demand_rate, capacity);
-    sample.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);
+  if (consoles.empty()) return totals_;
+  const double max_bytes = compute_outlier_limit(consoles, &Console::get_remaining_bytes);
+  const double max_rate = std::min(capacity, compute_outlier_limit(consoles, &Console::demand_rate));
+  for (Console* console : consoles) {
+    console->demand_rate = std::min(console->demand_rate, max_rate);
+    totals_.demand_rate += console->demand_rate;
+    totals_.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);
   }
-  return sample;
+  return totals_;
 }
 
 }  // namespace rankcast

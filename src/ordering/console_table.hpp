@@ -36,6 +36,7 @@ struct Console {
 
   // admit_consoles() sets these.
   bool is_urgent = false;
+  TimePoint admission_time;
   ServiceStatus status;
 
   [[nodiscard]] double get_remaining_bytes() const { return static_cast<double>(demand.remaining_bytes); }
@@ -43,11 +44,10 @@ struct Console {
 
 class ConsoleTable {
  public:
-  /// `reports` has one entry per worker. A console without faces keeps its entry.
-  void update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s);
-
-  /// `capacity` limits the demand of each console.
-  [[nodiscard]] PortSample make_sample(double capacity) const;
+  /// `reports` has one entry per worker. `capacity` limits the demand of each console. A console without
+  /// faces keeps its entry.
+  PortSample update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s,
+                             double capacity);
 
   /// By ServiceDemand::fetch_id.
   std::map<uint64_t, Console>& get_consoles() { return consoles_; }
@@ -60,10 +60,11 @@ class ConsoleTable {
 
  private:
   void add_report(const FaceReport& report, double interval_s);
+  PortSample add_demands(double capacity);
 
   std::map<uint64_t, Console> consoles_;
   std::vector<VirtualFetch> undeclared_fetches_;
-  PortSample totals_;  // Without the demand of `consoles_`.
+  PortSample totals_;
 };
 
 }  // namespace rankcast

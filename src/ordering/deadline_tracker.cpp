@@ -8,6 +8,9 @@ namespace {
 /// Equal shares differ by less than this factor, except in the first seconds of a face.
 constexpr double kShareTolerance = 1.25;
 
+/// A console with more shares than this never waits.
+constexpr double kMaxShareRatio = 2;
+
 /// A console that has left stays in the model for its lead. Otherwise each finish would advance all
 /// deadlines.
 void retain_lead(Console& console) {
@@ -63,10 +66,12 @@ void DeadlineTracker::add_to_model(double now_s, Console& console) const {
   console.deadline_s = now_s + (fetch.remaining_bytes / rate);
 }
 
-void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) {
+void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) const {
   for (auto& [fetch_id, console] : table.get_consoles()) {
+    const double duration_s = kShareTolerance * console.get_remaining_bytes() / (console.mean_goodput + 1);
     console.max_deadline_s = to_seconds(now.time_since_epoch()) +
-                             (kShareTolerance * console.get_remaining_bytes() / (console.mean_goodput + 1));
+                             (console.mean_goodput > kMaxShareRatio * fair_rate_ ? 0 : duration_s);
+    console.deadline_s = std::min(console.deadline_s, console.max_deadline_s);
   }
 }
 

@@ -13,7 +13,7 @@ class DeadlineTracker {
 
   /// Call it while nobody waits. A console that then exceeds the fair rate does not cross the bottleneck of
   /// the others, so its deadline must keep that rate.
-  static void record_equal_rates(TimePoint now, ConsoleTable& table);
+  void record_equal_rates(TimePoint now, ConsoleTable& table) const;
 
   /// Discards the model, and the consoles that have no faces.
   static void reset_model(ConsoleTable& table);

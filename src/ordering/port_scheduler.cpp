@@ -25,7 +25,8 @@ std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t wor
     status_ = {};
     return {};
   }
-  if (now >= next_update_time_) update_schedule(now);
+  report_rounds_[worker_index] = get_sample_round(now);
+  if (is_update_due(get_sample_round(now))) update_schedule(now);
   std::vector<FaceGrant> grants;
   grants.reserve(reports_[worker_index].size());
   for (const FaceReport& report : reports_[worker_index]) grants.push_back(get_grant(report));
@@ -45,12 +46,19 @@ FaceGrant PortScheduler::get_grant(const FaceReport& report) const {
   return {console->status, console->status.state == ServiceState::kServed ? INFINITY : limit};
 }
 
+// The last worker of a round updates the schedule, so no other one waits for the mutex.
+bool PortScheduler::is_update_due(int64_t round) const {
+  const int64_t elapsed_rounds = round - get_sample_round(update_time_);
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (!reports_[index].empty() && report_rounds_[index] < round) return elapsed_rounds > 1;
+  }
+  return elapsed_rounds > 0;
+}
+
 void PortScheduler::update_schedule(TimePoint now) {
-  next_update_time_ = get_next_sample_time(now, next_update_time_);
   const double interval_s =
       to_seconds(std::min(now - std::exchange(update_time_, now), 2 * kPortSampleInterval));
-  table_.update_consoles(reports_, interval_s);
-  const PortSample sample = table_.make_sample(admission_.get_capacity());
+  const PortSample sample = table_.update_consoles(reports_, interval_s, admission_.get_capacity());
   const bool was_full = admission_.is_port_full();
   admission_.add_sample(now, sample);
   status_ = {.is_full = admission_.is_port_full(),
@@ -60,12 +68,12 @@ void PortScheduler::update_schedule(TimePoint now) {
              .demand_bps = CHAR_BIT * sample.demand_rate,
              .backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes))};
   if (status_.is_full) model_end_time_ = now + kModelLifetime;
-  if (status_.is_full && !was_full) DeadlineTracker::record_equal_rates(now, table_);
   if (now < model_end_time_ && admission_.get_capacity() > 0) {
     deadlines_.update_deadlines(now, interval_s, admission_.get_capacity(), table_);
   } else {
     DeadlineTracker::reset_model(table_);
   }
+  if (status_.is_full && !was_full) deadlines_.record_equal_rates(now, table_);
   if (status_.is_full) order_consoles(now);
 }
 

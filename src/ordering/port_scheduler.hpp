@@ -18,28 +18,30 @@ struct FaceGrant {
 /// Thread-safe: all workers of a router share one.
 class PortScheduler {
  public:
-  PortScheduler(ServicePolicy policy, size_t worker_count) : policy_(policy), reports_(worker_count) {}
+  PortScheduler(ServicePolicy policy, size_t worker_count)
+      : policy_(policy), reports_(worker_count), report_rounds_(worker_count) {}
 
-  /// Replaces the reports of a worker, and returns one grant for each. A worker calls it once per
-  /// kPortSampleInterval while it has client faces, and once more after the last one.
+  /// Replaces the reports of a worker, and returns one grant for each. A worker calls it at the start of each
+  /// sample round while it has client faces, and once more after the last one.
   std::vector<FaceGrant> exchange_reports(TimePoint now, size_t worker_index,
                                           std::vector<FaceReport> reports);
 
   [[nodiscard]] PortStatus get_status() const;
 
  private:
+  [[nodiscard]] bool is_update_due(int64_t round) const;
   void update_schedule(TimePoint now);
   void order_consoles(TimePoint now);
   [[nodiscard]] FaceGrant get_grant(const FaceReport& report) const;
 
   ServicePolicy policy_;
   mutable std::mutex mutex_;
-  std::vector<std::vector<FaceReport>> reports_;  // By worker.
+  std::vector<std::vector<FaceReport>> reports_;  // By worker, like `report_rounds_`.
+  std::vector<int64_t> report_rounds_;
   ConsoleTable table_;
   AdmissionController admission_;
   DeadlineTracker deadlines_;
   TimePoint update_time_;
-  TimePoint next_update_time_;
   TimePoint model_end_time_ = TimePoint::min();
   PortStatus status_;
 };

@@ -14,18 +14,19 @@ namespace rankcast {
 inline constexpr size_t kSamplesPerPeriod = 8;
 inline constexpr Duration kPortSampleInterval = kProbePeriod / kSamplesPerPeriod;
 
-/// Returns the time of the sample after one that was due at `due_time`. A short delay causes no drift.
-constexpr TimePoint get_next_sample_time(TimePoint now, TimePoint due_time) {
-  return std::max(due_time, now - (kPortSampleInterval / 2)) + kPortSampleInterval;
-}
+/// All workers take their samples at the start of the same rounds. Otherwise the sum of their rates would
+/// jump whenever the port's rate moves from one worker to another.
+constexpr int64_t get_sample_round(TimePoint now) { return now.time_since_epoch() / kPortSampleInterval; }
 
 class RateHistory {
  public:
-  /// If the mean is below the peak, the peak moves towards it by the fraction `decay`.
+  /// The peak also moves towards the mean by the fraction `decay`.
   void add_sample(double rate, double decay) {
     std::shift_right(rates_.begin(), rates_.end(), 1);
     rates_.front() = rate;
-    peak_ = std::max(get_mean(), std::lerp(peak_, get_mean(), decay));
+    // Delayed reports raise the mean of one period, and not that of two.
+    peak_ = std::max(std::min(get_mean(), get_mean(kSamplesPerPeriod, kSamplesPerPeriod)),
+                     std::lerp(peak_, get_mean(), decay));
   }
 
   /// Returns the mean of `count` samples, without the latest `skipped_count`.
@@ -34,9 +35,9 @@ class RateHistory {
     return std::accumulate(rates.begin(), rates.end(), 0.0) / static_cast<double>(count);
   }
 
-  /// Returns the highest mean of a whole period.
+  /// Returns the highest mean that has lasted for two periods.
   [[nodiscard]] double get_peak() const { return peak_; }
-  [[nodiscard]] double get_mean_utilization() const { return get_mean() / peak_; }
+  [[nodiscard]] double get_mean_utilization() const { return std::min(1.0, get_mean() / peak_); }
 
   /// Returns the utilization between the dips that follow each change of the served consoles.
   [[nodiscard]] double get_recovered_utilization() const {
@@ -46,7 +47,7 @@ class RateHistory {
   }
 
  private:
-  std::array<double, kSamplesPerPeriod> rates_{};  // The latest is first.
+  std::array<double, 2 * kSamplesPerPeriod> rates_{};  // The latest is first.
   double peak_ = 0;
 };
 

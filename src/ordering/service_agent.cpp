@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kEstimateInterval = 5s;
 constexpr Duration kEstimateTolerance = 1s;
 
+TimePoint get_next_report_time(TimePoint now) {
+  return TimePoint((get_sample_round(now) + 1) * kPortSampleInterval);
+}
+
 }  // namespace
 
 ServiceAgent::ServiceAgent(FaceTable& faces, PortScheduler& scheduler)
@@ -24,7 +28,7 @@ void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
   clients_[face_id] = {};
   if (next_report_time_ != kNoDeadline) return;
   report_time_ = now;
-  next_report_time_ = now + kPortSampleInterval;
+  next_report_time_ = get_next_report_time(now);
 }
 
 void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.erase(face_id); }
@@ -51,14 +55,15 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   for (auto grant = grants.begin(); auto& [face_id, client] : clients_)
     apply_grant(now, face_id, client, *grant++);
   report_time_ = now;
-  next_report_time_ = clients_.empty() ? kNoDeadline : get_next_sample_time(now, next_report_time_);
+  next_report_time_ = clients_.empty() ? kNoDeadline : get_next_report_time(now);
   return next_report_time_;
 }
 
 FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& client) const {
   const auto previous = std::exchange(client.counts, faces_->get_answer_counts(face_id));
   const auto to_rate = [&](uint64_t slice_count) {
-    return static_cast<double>(slice_count * kSliceBytes) / to_seconds(now - report_time_);
+    return static_cast<double>(slice_count * kSliceBytes) /
+           to_seconds(std::max(now - report_time_, kPortSampleInterval / 2));
   };
   const bool is_backlogged = client.counts.queued_slice_count > 0;
   client.backlog_fraction =

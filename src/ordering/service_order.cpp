@@ -20,6 +20,10 @@ constexpr double kServedHorizonFactor = 0.8;
 /// capacity.
 constexpr double kIdlePathFraction = 0.25;
 
+// A served console that stays far below the others has another limit than the port, whatever it declares.
+constexpr Duration kSettlingTime = 2500ms;
+constexpr double kMaxLevelRatio = 2;
+
 struct Turn {
   Console* console = nullptr;
   double service_time_s = 0;
@@ -40,6 +44,24 @@ Turn make_turn(double now_s, double capacity, Console& console) {
   return {&console, service_time_s, laxity_s, horizon_s * (is_served ? kServedHorizonFactor : 1)};
 }
 
+/// Returns the mean goodput of the consoles, weighted by goodput. It is near that of the ones that the port
+/// limits.
+double compute_served_level(std::span<const Turn> turns) {
+  double sum = 1;
+  double square_sum = 0;
+  for (const Turn& turn : turns) {
+    sum += turn.console->mean_goodput;
+    square_sum += turn.console->mean_goodput * turn.console->mean_goodput;
+  }
+  return square_sum / sum;
+}
+
+double estimate_demand_rate(TimePoint now, const Console& console, double served_level) {
+  const double max_rate = kMaxLevelRatio * console.mean_goodput;
+  const bool has_other_limit = now >= console.admission_time + kSettlingTime && max_rate < served_level;
+  return has_other_limit ? std::min(console.demand_rate, max_rate) : console.demand_rate;
+}
+
 Duration to_service_duration(double duration_s) {
   return from_seconds(std::min(duration_s, to_seconds(kMaxServiceDuration)));
 }
@@ -53,6 +75,7 @@ void admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& 
       turns.push_back(make_turn(to_seconds(now.time_since_epoch()), limits.capacity, console));
   }
   std::ranges::stable_sort(turns, {}, &Turn::get_order);
+  const double served_level = compute_served_level(turns);
   double free_rate = limits.admitted_rate;
   double idle_path_rate = kIdlePathFraction * limits.capacity;
   double served_bytes = 0;
@@ -62,8 +85,9 @@ void admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& 
     const double port_bytes = console.fetch.weight * console.get_remaining_bytes();
     double& budget = console.demand.is_path_idle && idle_path_rate > 0 ? idle_path_rate : free_rate;
     if (console.is_urgent || budget > 0) {
+      if (console.status.state != ServiceState::kServed) console.admission_time = now;
       // Its successor starts while it finishes.
-      if (turn.service_time_s > kRampSeconds) budget -= std::min(console.demand_rate, limits.capacity);
+      if (turn.service_time_s > kRampSeconds) budget -= estimate_demand_rate(now, console, served_level);
       served_bytes += port_bytes;
       console.status = {ServiceState::kServed, {}, to_service_duration(turn.service_time_s)};
       continue;

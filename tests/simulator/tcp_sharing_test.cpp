@@ -15,6 +15,7 @@ struct TcpSharingCase {
   int tcp_megabytes = 0;
   int udp_start_s = 0;
   int udp_megabytes = 0;
+  std::string_view service = "ordered";
 };
 
 /// Returns the median over seeds of the highest `fair_stretch` in `group_name`.
@@ -24,6 +25,7 @@ double measure_fair_stretch(const TcpSharingCase& sharing_case, std::string_view
     const SimulatedRun run =
         simulate_text(fmt::format(R"(schema_version = 1
 seed = {0}
+run = {{service = "{8}"}}
 node_groups = [{{name = "origin", role = "origin", count = 1}}, {{name = "edge", role = "router", count = 1}}]
 links = [{{downstream = "edge", upstream = "origin", link_class = "backbone"}}]
 content = [{{name = "tcp", size_bytes = {1}_000_000}}, {{name = "udp", size_bytes = {2}_000_000}}]
@@ -48,7 +50,7 @@ blocked = {{downlink_mbps = 70, uplink_mbps = 20, rtt_ms = 30, loss_rate = 0.05,
 )",
                                   seed, sharing_case.tcp_megabytes, sharing_case.udp_megabytes, group_name,
                                   sharing_case.tcp_start_s, sharing_case.tcp_link_keys,
-                                  sharing_case.udp_start_s, kSharedLinkKeys),
+                                  sharing_case.udp_start_s, kSharedLinkKeys, sharing_case.service),
                       {.payload_mode = PayloadMode::kOmitted});
     EXPECT_TRUE(run.has_passed()) << run.summary;
     stretches.push_back(run.evaluation.criteria[0].value.value_or(NAN));
@@ -58,9 +60,16 @@ blocked = {{downlink_mbps = 70, uplink_mbps = 20, rtt_ms = 30, loss_rate = 0.05,
 }
 
 TEST(TcpSharingTest, AConsoleThatJoinsALossyLinkGetsOneShare) {
-  const double stretch =
-      measure_fair_stretch({.tcp_start_s = 3, .tcp_megabytes = 50, .udp_megabytes = 70}, "tcp");
+  const double stretch = measure_fair_stretch(
+      {.tcp_start_s = 3, .tcp_megabytes = 50, .udp_megabytes = 70, .service = "equal"}, "tcp");
   EXPECT_NEAR(1 / stretch, 1, 0.2);
+}
+
+TEST(TcpSharingTest, AConsoleThatJoinsAnOrderedLinkDelaysNobody) {
+  for (const std::string_view group_name : {"tcp", "udp"}) {
+    EXPECT_LT(measure_fair_stretch({.tcp_start_s = 3, .tcp_megabytes = 50, .udp_megabytes = 70}, group_name),
+              1.2);
+  }
 }
 
 TEST(TcpSharingTest, AConsoleThatWasAloneYieldsToLaterOnes) {

@@ -1,0 +1,187 @@
+// Runs the scheduler against a fluid port, which divides its capacity among the faces that request data.
+#include "ordering/port_scheduler.hpp"
+
+#include <gtest/gtest.h>
+
+#include <climits>
+#include <functional>
+
+namespace rankcast {
+namespace {
+
+constexpr double kPortRate = 100e6;
+constexpr double kSizeBytes = 160e6;
+constexpr size_t kConsoleCount = 60;
+constexpr size_t kWorkerCount = 3;
+
+struct FluidConsole {
+  double link_rate = 0;
+  double limit_rate = INFINITY;  ///< Of a policer, which the console cannot measure.
+  double remaining_bytes = kSizeBytes;
+  bool declares_demand = true;
+  bool honors_waits = true;
+  std::function<void(ServiceDemand&, double time_s)> edit_demand;
+  FaceGrant grant;
+  double goodput = 0;
+  double finish_time_s = 0;
+
+  [[nodiscard]] double get_requested_rate() const {
+    const bool is_waiting = honors_waits && grant.status.state == ServiceState::kWaiting;
+    return is_waiting || remaining_bytes <= 0 ? 0 : std::min({link_rate, limit_rate, grant.rate_limit});
+  }
+};
+
+using Crowd = std::vector<FluidConsole>;
+using CapacitySchedule = std::function<double(double time_s)>;
+
+/// Its links add up to about 8 times the port.
+Crowd make_crowd() {
+  Crowd crowd(kConsoleCount);
+  for (size_t index = 0; index < crowd.size(); ++index)
+    crowd[index].link_rate =
+        3e6 * std::pow(12, static_cast<double>(index * 7 % kConsoleCount) / kConsoleCount);
+  return crowd;
+}
+
+FaceReport make_report(const FluidConsole& console, size_t index, double time_s) {
+  const auto rate_bps = static_cast<uint64_t>(CHAR_BIT * console.link_rate);
+  ServiceDemand demand{index,
+                       from_seconds(time_s),
+                       static_cast<uint64_t>(kSizeBytes),
+                       static_cast<uint64_t>(console.remaining_bytes),
+                       rate_bps,
+                       rate_bps,
+                       rate_bps};
+  if (console.edit_demand) console.edit_demand(demand, time_s);
+  return {.demand = console.declares_demand ? std::optional(demand) : std::nullopt,
+          .goodput = console.goodput,
+          .is_backlogged = true};
+}
+
+void transfer_data(Crowd& crowd, double capacity, double time_s) {
+  std::vector<FluidConsole*> consoles;
+  for (FluidConsole& console : crowd) consoles.push_back(&console);
+  std::ranges::sort(consoles, {}, &FluidConsole::get_requested_rate);
+  for (size_t index = 0; index < consoles.size(); ++index) {
+    FluidConsole& console = *consoles[index];
+    console.goodput =
+        std::min(console.get_requested_rate(), capacity / static_cast<double>(consoles.size() - index));
+    capacity -= console.goodput;
+    if (console.remaining_bytes > 0) console.finish_time_s = time_s;
+    console.remaining_bytes -= console.goodput * to_seconds(kPortSampleInterval);
+  }
+}
+
+Crowd run_crowd(Crowd crowd, ServicePolicy policy, const CapacitySchedule& get_capacity) {
+  PortScheduler scheduler(policy, kWorkerCount);
+  const auto is_active = [](const FluidConsole& console) { return console.remaining_bytes > 0; };
+  for (Duration time = kPortSampleInterval; std::ranges::any_of(crowd, is_active) && time < 1000s;
+       time += kPortSampleInterval) {
+    transfer_data(crowd, get_capacity(to_seconds(time)), to_seconds(time));
+    for (size_t worker_index = 0; worker_index < kWorkerCount; ++worker_index) {
+      std::vector<FaceReport> reports;
+      std::vector<FluidConsole*> consoles;
+      for (size_t index = worker_index; index < crowd.size(); index += kWorkerCount) {
+        if (!is_active(crowd[index])) continue;
+        reports.push_back(make_report(crowd[index], index, to_seconds(time)));
+        consoles.push_back(&crowd[index]);
+      }
+      const std::vector<FaceGrant> grants =
+          scheduler.exchange_reports(TimePoint(time), worker_index, reports);
+      for (size_t index = 0; index < grants.size(); ++index) consoles[index]->grant = grants[index];
+    }
+  }
+  EXPECT_FALSE(scheduler.get_status().is_full);
+  return crowd;
+}
+
+struct Comparison {
+  double mean_gain = 0;
+  double max_stretch = 0;
+};
+
+/// Compares ordered with equal service, over the consoles whose declarations are true.
+Comparison compare_policies(
+    const Crowd& crowd, const CapacitySchedule& get_capacity = [](double) { return kPortRate; }) {
+  const Crowd equal = run_crowd(crowd, ServicePolicy::kEqual, get_capacity);
+  const Crowd ordered = run_crowd(crowd, ServicePolicy::kOrdered, get_capacity);
+  double equal_sum_s = 0;
+  double ordered_sum_s = 0;
+  double max_stretch = 0;
+  for (size_t index = 0; index < crowd.size(); ++index) {
+    if (crowd[index].edit_demand) continue;
+    equal_sum_s += equal[index].finish_time_s;
+    ordered_sum_s += ordered[index].finish_time_s;
+    max_stretch = std::max(max_stretch, ordered[index].finish_time_s / equal[index].finish_time_s);
+  }
+  return {equal_sum_s / ordered_sum_s, max_stretch};
+}
+
+TEST(PortSchedulerTest, ShortensTheMeanAndDelaysNobody) {
+  const Comparison result = compare_policies(make_crowd());
+  EXPECT_GT(result.mean_gain, 1.55);
+  EXPECT_LT(result.max_stretch, 1.03);
+}
+
+TEST(PortSchedulerTest, FollowsAPortThatSlowsToATenthAndRecovers) {
+  const Comparison result = compare_policies(
+      make_crowd(), [](double time_s) { return time_s > 20 && time_s < 50 ? kPortRate / 10 : kPortRate; });
+  EXPECT_GT(result.mean_gain, 1.3);
+  EXPECT_LT(result.max_stretch, 1.05);
+}
+
+TEST(PortSchedulerTest, LeavesFullLinksAlone) {
+  EXPECT_EQ(compare_policies(make_crowd(), [](double) { return 100 * kPortRate; }).max_stretch, 1);
+}
+
+TEST(PortSchedulerTest, SharesEquallyIfTheConsolesHaveOtherLimits) {
+  Crowd crowd = make_crowd();
+  for (FluidConsole& console : crowd) console.limit_rate = 1e6;
+  EXPECT_LT(compare_policies(crowd).max_stretch, 1.05);
+}
+
+TEST(PortSchedulerTest, ConsolesWithoutDeclarationsKeepTheirShares) {
+  for (const size_t stride : {2, 10}) {
+    Crowd crowd = make_crowd();
+    for (size_t index = 0; index < crowd.size(); index += stride) crowd[index].declares_demand = false;
+    const Comparison result = compare_policies(crowd);
+    EXPECT_GT(result.mean_gain, 1.15);
+    EXPECT_LT(result.max_stretch, 1.05);
+  }
+}
+
+TEST(PortSchedulerTest, FalseDeclarationsDoNotDelayOtherConsoles) {
+  const std::vector<std::function<void(ServiceDemand&, double)>> edits{
+      [](ServiceDemand& demand, double) { demand.age = kMaxServiceDuration; },
+      [](ServiceDemand& demand, double) { demand.total_bytes = demand.remaining_bytes = 1; },
+      [](ServiceDemand& demand, double) {
+        demand.total_bytes = demand.remaining_bytes = kMaxServiceQuantity;
+      },
+      [](ServiceDemand& demand, double) {
+        demand.console_rate_bps = demand.face_rate_bps = demand.free_rate_bps = 0;
+      },
+      [](ServiceDemand& demand, double) { demand.free_rate_bps = kMaxServiceQuantity; },
+      [](ServiceDemand& demand, double) { demand.is_path_idle = true; },
+      [](ServiceDemand& demand, double) { demand.fetch_id = kConsoleCount; },
+      [](ServiceDemand& demand, double time_s) {
+        demand.fetch_id += kConsoleCount * static_cast<uint64_t>(time_s);
+        demand.total_bytes = kMaxServiceQuantity;
+      },
+      [](ServiceDemand& demand, double time_s) {
+        demand.fetch_id += kConsoleCount * static_cast<uint64_t>(time_s);
+        demand.total_bytes = demand.remaining_bytes = 10'000'000;
+      }};
+  for (size_t edit_index = 0; edit_index < edits.size(); ++edit_index) {
+    Crowd crowd = make_crowd();
+    for (size_t index = 0; index < crowd.size(); index += 10) {
+      crowd[index].edit_demand = edits[edit_index];
+      crowd[index].honors_waits = false;
+    }
+    const Comparison result = compare_policies(crowd);
+    EXPECT_GT(result.mean_gain, 1.1) << "edit_index " << edit_index;
+    EXPECT_LT(result.max_stretch, 1.1) << "edit_index " << edit_index;
+  }
+}
+
+}  // namespace
+}  // namespace rankcast
