@@ -17,6 +17,7 @@ struct SimulateArguments {
   std::string payload = "auto";
   std::optional<size_t> thread_count;
   int64_t timer_resolution_us = SimulationOptions{}.timer_resolution / 1us;
+  bool batches_input = false;
 };
 
 size_t choose_thread_count(const Scenario& scenario) {
@@ -32,6 +33,7 @@ Result<RunRecord> simulate_with_progress(const Scenario& scenario, const Simulat
     options.payload_mode = arguments.payload == "included" ? PayloadMode::kIncluded : PayloadMode::kOmitted;
   }
   options.timer_resolution = arguments.timer_resolution_us * 1us;
+  options.batches_input = arguments.batches_input;
   options.thread_count = arguments.thread_count.value_or(choose_thread_count(scenario));
   options.handle_progress = std::bind_front(&ProgressPrinter::print_progress, &printer);
   return simulate_scenario(scenario, std::move(options));
@@ -78,6 +80,9 @@ void add_simulate_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 10'000))
       ->type_name("MICROSECONDS")
       ->capture_default_str();
+  command.add_flag(
+      "--batch-input", arguments->batches_input,
+      "Nodes read their packets in batches, as processes do; it is faster, and changes the trace");
   command.callback(
       [arguments, &exit_code] { exit_code = convert_to_exit_code(run_simulate_command(*arguments)); });
 }

@@ -2,8 +2,8 @@
 
 namespace rankcast::testbed {
 
-DelayLine::DelayLine(const DirectionParameters& parameters, uint64_t seed, ChunkPool& pool)
-    : model_(parameters, seed), pool_(&pool) {}
+DelayLine::DelayLine(const DirectionParameters& parameters, uint64_t seed, PacketPools& pools)
+    : model_(parameters, seed), pools_(&pools) {}
 
 Transmission DelayLine::send_datagram(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
   const Transmission transmission = model_.transmit_packet(now, datagram.size() + kIpOverheadBytes);
@@ -22,7 +22,7 @@ void DelayLine::insert_packet(const QueuedPacket& packet) {
   const auto queue = std::ranges::find_if(queues_, [&](const PacketQueue& candidate) {
     return candidate.get_back_arrival_time() <= packet.arrival_time;
   });
-  (queue == queues_.end() ? queues_.emplace_back(*pool_) : *queue).push_packet(packet);
+  (queue == queues_.end() ? queues_.emplace_back(pools_->chunks) : *queue).push_packet(packet);
   next_arrival_time_ = std::min(next_arrival_time_, packet.arrival_time);
 }
 

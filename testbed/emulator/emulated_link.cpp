@@ -21,8 +21,8 @@ EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, Por
       make_upstream_port_(std::move(make_upstream_port)),
       timer_(&timer),
       downstream_receiver_(std::move(downstream_receiver)),
-      downlink_(link.parameters.downlink, link.downlink_seed, context.chunk_pool),
-      uplink_(link.parameters.uplink, link.uplink_seed, context.chunk_pool),
+      downlink_(link.parameters.downlink, link.downlink_seed, context.packet_pools),
+      uplink_(link.parameters.uplink, link.uplink_seed, context.packet_pools),
       has_nat_(link.parameters.has_nat) {
   const DirectionParameters& downlink = link.parameters.downlink;
   context.reactor.limit_tick(std::min(downlink.get_min_delay() / kMinTicksPerDelay,
@@ -64,7 +64,7 @@ void EmulatedLink::send_datagram(Direction direction, TimePoint now, ByteSpan da
   const auto ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes);
   if (get_model(direction).admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
   forward_packet_({.time = send_time,
-                   .datagram = Bytes(datagram.begin(), datagram.end()),
+                   .datagram = context_->packet_pools.datagrams.copy_datagram(datagram),
                    .ip_size_bytes = ip_size_bytes,
                    .flow_id = get_directed_index(link_index_, direction),
                    .ecn = ecn});
@@ -75,11 +75,11 @@ void EmulatedLink::set_route(size_t link_index, QueuedLink::PacketReceiver forwa
   forward_packet_ = std::move(forward_packet);
 }
 
-void EmulatedLink::receive_routed_packet(const LinkPacket& packet) {
+void EmulatedLink::receive_routed_packet(LinkPacket&& packet) {
   const Direction direction = get_direction(packet.flow_id);
   if (!get_model(direction).deliver_packet(packet.ip_size_bytes, packet.queue_delay)) return;
-  get_line(direction).insert_packet({packet.time, packet.datagram, packet.ecn});
   schedule_arrival(direction, packet.time, packet.queue_delay);
+  get_line(direction).insert_routed_packet(std::move(packet));
 }
 
 void EmulatedLink::schedule_arrival(Direction direction, TimePoint arrival_time, Duration queue_delay) {

@@ -12,7 +12,7 @@ namespace rankcast::testbed {
 struct WorkerContext {
   Reactor reactor;
   TcpProxy tcp_proxy{reactor};  ///< For the upstream ends of links.
-  ChunkPool chunk_pool;
+  PacketPools packet_pools;
   TimeSeries series;
   TimePoint time_zero = kNoDeadline;
 
@@ -41,7 +41,7 @@ class EmulatedLink {
   /// Sends the packets of link `link_index` to `forward_packet` instead of its own queues. They must return
   /// to receive_routed_packet().
   void set_route(size_t link_index, QueuedLink::PacketReceiver forward_packet);
-  void receive_routed_packet(const LinkPacket& packet);
+  void receive_routed_packet(LinkPacket&& packet);
 
   /// Applies to a link without a route.
   void set_rate_factor(double rate_factor);
@@ -56,6 +56,7 @@ class EmulatedLink {
   /// Delivers the packets that arrive by `end_time`, each with its modelled arrival time.
   void deliver_downlink(TimePoint now, TimePoint end_time);
   [[nodiscard]] TimePoint get_next_downlink_time() const { return downlink_.get_next_arrival_time(); }
+  [[nodiscard]] TimePoint get_next_uplink_time() const { return uplink_.get_next_arrival_time(); }
 
   /// Schedules the timer for the packets that are still in flight.
   void schedule_delivery();

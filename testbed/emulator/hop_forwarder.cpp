@@ -68,7 +68,7 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
         positions[index].lookahead - kSortingDelay - (static_cast<int>(positions[index].depth) * tick);
     hop.timer.callback = [this, &hop](TimePoint now) {
       hop.link.run_until(now + hop.time_offset + 1ns,
-                         [this](LinkPacket packet) { forward_packet(std::move(packet)); });
+                         [this](LinkPacket&& packet) { forward_packet(std::move(packet)); });
       schedule_hop(hop);
     };
   }
@@ -80,21 +80,22 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
   }
 }
 
-void HopForwarder::forward_packet(LinkPacket packet) {
-  const Location location = locate_packet(packet);
+void HopForwarder::forward_packet(LinkPacket&& packet) {
+  const std::optional<uint32_t> index = options_.plan->find_next_hop(packet);
+  const Location location = locate_packet(packet, index);
   if (location.shard_index != options_.location.shard_index) {
     options_.tunnel->send_datagram(location.shard_index, options_.plan->routes.size(),
                                    encode_link_packet(packet, get_current_time()), packet.ecn);
   } else if (location.thread_index != options_.location.thread_index) {
     outboxes_[location.thread_index].push_back(std::move(packet));
-  } else if (const std::optional<uint32_t> index = options_.plan->find_next_hop(packet)) {
+  } else if (index) {
     LocalHop& hop = hops_.at(*index);
     const Duration lag = hop.link.get_last_event_time() - packet.time;
     if (lag > 0ns) reactor_->get_counters().lags.add_duration(lag);
     hop.link.add_packet(std::move(packet));
     schedule_hop(hop);
   } else {
-    options_.deliver_packet(packet);
+    options_.deliver_packet(std::move(packet));
   }
 }
 
@@ -120,10 +121,9 @@ std::vector<SharedLinkRecord> HopForwarder::list_records(size_t shared_link_coun
   return records;
 }
 
-Location HopForwarder::locate_packet(const LinkPacket& packet) const {
-  const std::optional<uint32_t> index = options_.plan->find_next_hop(packet);
-  return index ? options_.placement->hop_locations[*index / 2]
-               : options_.placement->link_locations[packet.flow_id / 2];
+Location HopForwarder::locate_packet(const LinkPacket& packet, std::optional<uint32_t> next_hop_index) const {
+  return next_hop_index ? options_.placement->hop_locations[*next_hop_index / 2]
+                        : options_.placement->link_locations[packet.flow_id / 2];
 }
 
 void HopForwarder::schedule_hop(LocalHop& hop) {
@@ -134,7 +134,8 @@ void HopForwarder::schedule_hop(LocalHop& hop) {
 void HopForwarder::receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn) {
   std::optional<LinkPacket> packet = parse_link_packet(bytes, ecn, receive_time);
   if (packet && options_.plan->has_route(packet->flow_id / 2) &&
-      locate_packet(*packet).shard_index == options_.location.shard_index) {
+      locate_packet(*packet, options_.plan->find_next_hop(*packet)).shard_index ==
+          options_.location.shard_index) {
     forward_packet(std::move(*packet));
   }
 }

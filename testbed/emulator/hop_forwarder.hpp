@@ -17,7 +17,7 @@ struct HopForwarderOptions {
   std::function<void(size_t thread_index, std::vector<LinkPacket>)> post_packets;
 
   /// Gets the packets of this thread's links after their last hop.
-  std::function<void(const LinkPacket&)> deliver_packet;
+  std::function<void(LinkPacket&&)> deliver_packet;
 };
 
 /// The form in which a packet crosses between shards. Its time is relative to `send_time` and then to
@@ -31,7 +31,7 @@ class HopForwarder {
   HopForwarder(const HopForwarder&) = delete;
   HopForwarder& operator=(const HopForwarder&) = delete;
 
-  void forward_packet(LinkPacket packet);
+  void forward_packet(LinkPacket&& packet);
 
   /// Ignores the hops of other threads.
   void set_rate_factor(TimePoint now, size_t hop_index, double rate_factor);
@@ -49,7 +49,8 @@ class HopForwarder {
     Duration time_offset{};  ///< The link runs up to the current time plus this.
   };
 
-  [[nodiscard]] Location locate_packet(const LinkPacket& packet) const;
+  [[nodiscard]] Location locate_packet(const LinkPacket& packet,
+                                       std::optional<uint32_t> next_hop_index) const;
   void schedule_hop(LocalHop& hop);
   void receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn);
   void post_outboxes();

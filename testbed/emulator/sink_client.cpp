@@ -95,6 +95,7 @@ void SinkClient::send_outgoing_burst() {
   // A referral can name a router to which the client has no link.
   if (const auto link = path_links_.find(outgoing_.path);
       link != path_links_.end() && !outgoing_.bytes.empty()) {
+    if (std::ranges::count(open_links_, link->second) == 0) open_links_.push_back(link->second);
     link->second->open_link();
     for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
       link->second->send_uplink(node_time_,
@@ -112,25 +113,36 @@ void SinkClient::handle_timer(TimePoint now) {
       handle_events(time);
     }
   }
-  context_->reactor.schedule_timer(timer_, poll_time_);
-  for (const auto& link : links_) {
+  TimePoint wake_time = get_next_event_time();
+  for (EmulatedLink* link : open_links_) {
     link->deliver_uplink(now);
-    link->schedule_delivery();
+    wake_time = std::min(wake_time, link->get_next_uplink_time());
   }
+  context_->reactor.schedule_timer(timer_, wake_time);
 }
 
-EmulatedLink& SinkClient::find_next_link() const {
-  return **std::ranges::min_element(links_, {}, &EmulatedLink::get_next_downlink_time);
+EmulatedLink* SinkClient::find_next_link() const {
+  const auto link = std::ranges::min_element(open_links_, {}, &EmulatedLink::get_next_downlink_time);
+  return link == open_links_.end() || (*link)->get_next_downlink_time() == kNoDeadline ? nullptr : *link;
 }
 
 TimePoint SinkClient::get_next_event_time() const {
-  return std::min(poll_time_, find_next_link().get_next_downlink_time());
+  const EmulatedLink* link = find_next_link();
+  return link == nullptr
+             ? poll_time_
+             : std::min(poll_time_, std::max(link->get_next_downlink_time(), input_gate_.get_read_time()));
 }
 
 void SinkClient::handle_events(TimePoint time) {
-  for (EmulatedLink* link = &find_next_link(); link->get_next_downlink_time() <= time;
-       link = &find_next_link())
-    link->deliver_downlink(time, link->get_next_downlink_time());
+  const TimePoint last_poll_time = node_time_;
+  for (EmulatedLink* link = find_next_link(); link != nullptr && link->get_next_downlink_time() <= time;
+       link = find_next_link()) {
+    // The wait that the client has chosen is no lag, unless its last poll should have had the packet.
+    const TimePoint arrival_time = link->get_next_downlink_time();
+    const Duration chosen_wait =
+        arrival_time > last_poll_time ? std::max(input_gate_.get_read_time() - arrival_time, 0ns) : 0ns;
+    link->deliver_downlink(time - chosen_wait, arrival_time);
+  }
   poll_time_ = kNoDeadline;
   if (is_finished_ || state_.is_crashed || state_.is_paused) return;
   if (!process_) start_process();
@@ -142,6 +154,7 @@ void SinkClient::receive_datagram(TimePoint arrival_time, const NetworkPath& pat
   if (!state_.is_paused && process_->paused_datagrams.empty()) {
     node_time_ = std::max(node_time_, arrival_time);
     process_->network_stack.handle_datagram(node_time_, path, datagram);
+    input_gate_.count_datagram(datagram.size());
   } else if (process_->paused_datagrams.size() < kMaxPausedDatagrams) {
     process_->paused_datagrams.emplace_back(path, Bytes(datagram.begin(), datagram.end()));
   }
@@ -175,6 +188,7 @@ void SinkClient::poll_process(TimePoint now) {
   }
   if (state_.is_cancelled) node.cancel_fetch();
   poll_time_ = poll_node(now);
+  input_gate_.handle_poll(now, poll_time_, node.get_max_input_delay());
   if (node.get_manifest()) options_.meter->mark_resolved(context_->get_time_s(now));
   send_outgoing_burst();
   if (const std::optional<Result<>>& result = node.get_result()) finish_fetch(now, *result);

@@ -5,6 +5,7 @@
 #include "testbed/emulator/deferred_executor.hpp"
 #include "testbed/emulator/emulated_link.hpp"
 #include "testbed/faults/fault_state.hpp"
+#include "testbed/link/input_gate.hpp"
 #include "testbed/tcp_model/tcp_model_node.hpp"
 #include "testbed/workload/output_checker.hpp"
 
@@ -67,7 +68,9 @@ class SinkClient final : private DatagramSink {
   /// Once an event is due, also handles those of the next `lookahead_`, each at its modelled time, while the
   /// client's state is in the CPU cache. See journal/cluster-runs.md.
   void handle_timer(TimePoint now);
-  [[nodiscard]] EmulatedLink& find_next_link() const;
+
+  /// Returns the open link whose next packet arrives first, or nullptr if none has a packet.
+  [[nodiscard]] EmulatedLink* find_next_link() const;
   [[nodiscard]] TimePoint get_next_event_time() const;
   void handle_events(TimePoint time);
   void receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
@@ -83,6 +86,7 @@ class SinkClient final : private DatagramSink {
   Duration lookahead_;
   TimePoint poll_time_ = kNoDeadline;
   std::vector<std::unique_ptr<EmulatedLink>> links_;
+  std::vector<EmulatedLink*> open_links_;  ///< A client with discovery uses few of its links.
   std::map<NetworkPath, EmulatedLink*> path_links_;
   std::vector<PathOptions> paths_;
   std::unique_ptr<Process> process_;
@@ -90,6 +94,7 @@ class SinkClient final : private DatagramSink {
   size_t start_count_ = 0;
   bool is_finished_ = false;
   TimePoint node_time_;
+  InputGate input_gate_;
   OutgoingBurst outgoing_;
 };
 

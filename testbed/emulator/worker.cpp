@@ -35,8 +35,9 @@ Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<W
                                      workers[index].post_packets(std::move(packets));
                                    },
                                .deliver_packet =
-                                   [this](const LinkPacket& packet) {
-                                     links_.at(packet.flow_id / 2)->receive_routed_packet(packet);
+                                   [this](LinkPacket&& packet) {
+                                     EmulatedLink& link = *links_.at(packet.flow_id / 2);
+                                     link.receive_routed_packet(std::move(packet));
                                    }}) {
   if (tunnel_ && thread_index == 0)
     completion_.emplace(context_.reactor, *tunnel_, options.tunnel,

@@ -28,7 +28,7 @@ class CodelQueue final : public QueueDiscipline {
  public:
   explicit CodelQueue(QueueOptions options) : options_(std::move(options)) {}
 
-  void enqueue_packet(LinkPacket packet) override { packets_.push_or_drop(std::move(packet), options_); }
+  void enqueue_packet(LinkPacket&& packet) override { packets_.push_or_drop(std::move(packet), options_); }
   std::optional<LinkPacket> dequeue_packet(TimePoint now) override {
     return controller_.dequeue_packet(now, packets_, options_);
   }

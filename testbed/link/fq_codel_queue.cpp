@@ -14,7 +14,7 @@ constexpr size_t kMaxOverflowDropCount = 64;
 
 }  // namespace
 
-void FqCodelQueue::enqueue_packet(LinkPacket packet) {
+void FqCodelQueue::enqueue_packet(LinkPacket&& packet) {
   Bucket& bucket = buckets_[Random(options_.seed ^ packet.flow_id).sample_below(kBucketCount)];
   size_bytes_ += packet.ip_size_bytes;
   bucket.packets.push_packet(std::move(packet));

@@ -11,7 +11,7 @@ class FqCodelQueue final : public QueueDiscipline {
  public:
   explicit FqCodelQueue(QueueOptions options) : options_(std::move(options)) {}
 
-  void enqueue_packet(LinkPacket packet) override;
+  void enqueue_packet(LinkPacket&& packet) override;
   std::optional<LinkPacket> dequeue_packet(TimePoint now) override;
 
  private:

@@ -23,7 +23,7 @@ double get_gain_factor(double drop_probability) {
 
 }  // namespace
 
-void PieQueue::enqueue_packet(LinkPacket packet) {
+void PieQueue::enqueue_packet(LinkPacket&& packet) {
   run_due_updates(packet.time);
   if (drop_probability_ == 0 && std::max(delay_, previous_delay_) < kPieTarget / 2)
     burst_allowance_ = kPieMaxBurst;

@@ -11,7 +11,7 @@ class PieQueue final : public QueueDiscipline {
  public:
   explicit PieQueue(QueueOptions options) : options_(std::move(options)), random_(options_.seed) {}
 
-  void enqueue_packet(LinkPacket packet) override;
+  void enqueue_packet(LinkPacket&& packet) override;
   std::optional<LinkPacket> dequeue_packet(TimePoint now) override;
 
  private:

@@ -11,7 +11,7 @@ class TailDropQueue final : public QueueDiscipline {
  public:
   explicit TailDropQueue(QueueOptions options) : options_(std::move(options)) {}
 
-  void enqueue_packet(LinkPacket packet) override { packets_.push_or_drop(std::move(packet), options_); }
+  void enqueue_packet(LinkPacket&& packet) override { packets_.push_or_drop(std::move(packet), options_); }
   std::optional<LinkPacket> dequeue_packet(TimePoint /*now*/) override { return packets_.pop_packet(); }
 
  private:

@@ -28,7 +28,7 @@ class QueueDiscipline {
   virtual ~QueueDiscipline() = default;
 
   /// The current time is `packet.time`.
-  virtual void enqueue_packet(LinkPacket packet) = 0;
+  virtual void enqueue_packet(LinkPacket&& packet) = 0;
 
   /// Returns nullopt if no packet remains.
   virtual std::optional<LinkPacket> dequeue_packet(TimePoint now) = 0;
@@ -36,7 +36,7 @@ class QueueDiscipline {
 
 class PacketFifo {
  public:
-  void push_packet(LinkPacket packet) {
+  void push_packet(LinkPacket&& packet) {
     size_bytes_ += packet.ip_size_bytes;
     packets_.push_back(std::move(packet));
   }

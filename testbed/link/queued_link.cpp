@@ -13,11 +13,6 @@ QueuedLink::QueuedLink(const DirectionParameters& parameters, uint64_t seed)
       queue_seed_(Random(~seed)()),
       next_cross_traffic_time_(parameters.cross_traffic_bps >= 1 ? TimePoint() : kNoDeadline) {}
 
-void QueuedLink::add_packet(LinkPacket packet) {
-  arrivals_.push_back({std::move(packet), arrival_count_++});
-  std::ranges::push_heap(arrivals_, std::greater{});
-}
-
 void QueuedLink::run_until(TimePoint end_time, const PacketReceiver& receiver) {
   for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
     skip_idle_period(time - kMaxBackgroundHistory);
@@ -51,9 +46,7 @@ void QueuedLink::set_time_zero(TimePoint time_zero) {
   model_.set_time_zero(time_zero);
 }
 
-TimePoint QueuedLink::get_next_arrival_time() const {
-  return arrivals_.empty() ? kNoDeadline : std::max(now_, arrivals_.front().packet.time);
-}
+TimePoint QueuedLink::get_next_arrival_time() const { return std::max(now_, arrivals_.get_front_time()); }
 
 TimePoint QueuedLink::get_next_departure_time() const {
   if (queued_packet_count_ + queued_background_count_ == 0 || model_.get_rate_factor() == 0)
@@ -75,9 +68,7 @@ QueueDiscipline& QueuedLink::get_queue() {
 }
 
 void QueuedLink::enqueue_arrival() {
-  std::ranges::pop_heap(arrivals_, std::greater{});
-  LinkPacket packet = std::move(arrivals_.back().packet);
-  arrivals_.pop_back();
+  LinkPacket packet = arrivals_.pop_packet();
   packet.time = now_;
   count_packet(load_.packets_offered);
   add_load(load_.offered_counts, 1);
@@ -136,7 +127,7 @@ void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
   packet->queue_delay += now_ - packet->time;
   packet->time = transmission.arrival_time;
   ++packet->hop_count;
-  if (transmission.is_duplicated) receiver(*packet);
+  if (transmission.is_duplicated) receiver(LinkPacket(*packet));
   receiver(std::move(*packet));
 }
 

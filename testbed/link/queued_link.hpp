@@ -2,6 +2,7 @@
 // other senders, the decisions of an AQM, or a change of the rate. One thread at a time uses it.
 #pragma once
 
+#include "testbed/link/arrival_queue.hpp"
 #include "testbed/link/link.hpp"
 #include "testbed/link/queue_discipline.hpp"
 #include "testbed/link/tcp_flows.hpp"
@@ -26,7 +27,7 @@ struct LinkLoad {
 
 class QueuedLink {
  public:
-  using PacketReceiver = std::function<void(LinkPacket)>;
+  using PacketReceiver = std::function<void(LinkPacket&&)>;
 
   QueuedLink(const DirectionParameters& parameters, uint64_t seed);
   QueuedLink(const QueuedLink&) = delete;
@@ -34,7 +35,7 @@ class QueuedLink {
 
   /// Stores a packet that reaches the link at `packet.time`. Flows may be added in any order. A packet from
   /// before the last event counts as arriving at that event.
-  void add_packet(LinkPacket packet);
+  void add_packet(LinkPacket&& packet) { arrivals_.push_packet(std::move(packet)); }
 
   /// Runs the events before `end_time`. `receiver` gets each packet when its transmission starts, with the
   /// time at which it reaches the other end.
@@ -50,17 +51,6 @@ class QueuedLink {
   [[nodiscard]] const LinkLoad& get_load() const { return load_; }
 
  private:
-  struct Arrival {
-    LinkPacket packet;
-    uint64_t sequence_number = 0;
-
-    /// The order does not depend on how the packets of different flows were interleaved.
-    bool operator>(const Arrival& other) const {
-      return std::tie(packet.time, packet.flow_id, sequence_number) >
-             std::tie(other.packet.time, other.packet.flow_id, other.sequence_number);
-    }
-  };
-
   [[nodiscard]] TimePoint get_next_arrival_time() const;
   [[nodiscard]] TimePoint get_next_departure_time() const;
   QueueDiscipline& get_queue();
@@ -79,8 +69,7 @@ class QueuedLink {
   LinkModel model_;
   uint64_t queue_seed_;
   std::unique_ptr<QueueDiscipline> queue_;  ///< Created for the first packet.
-  std::vector<Arrival> arrivals_;           ///< A min-heap.
-  uint64_t arrival_count_ = 0;
+  ArrivalQueue arrivals_;
   size_t queued_packet_count_ = 0;       ///< Of add_packet().
   size_t queued_background_count_ = 0;   ///< Of cross traffic and TCP flows.
   std::unique_ptr<TcpFlows> tcp_flows_;  ///< Created for the first packet after set_time_zero().

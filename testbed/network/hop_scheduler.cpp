@@ -104,7 +104,7 @@ void HopScheduler::schedule_hop(uint32_t directed_hop_index, Outbox& outbox) {
 }
 
 void HopScheduler::run_hop(uint32_t directed_hop_index, TimePoint end_time, Outbox& outbox) {
-  const auto forward_packet = [&](LinkPacket packet) {
+  const auto forward_packet = [&](LinkPacket&& packet) {
     if (const std::optional<uint32_t> next_index = topology_->hop_plan.find_next_hop(packet)) {
       outbox.push_hop_packet(*next_index, std::move(packet));
       return;

@@ -49,6 +49,10 @@ struct NetworkOptions {
   /// Hosts wake only at multiples of this, and handle the packets that have arrived since as one batch.
   Duration timer_resolution = 1ns;
 
+  /// Hosts leave their input queued for up to Node::get_max_input_delay(), as the event loop of a process
+  /// does.
+  bool batches_input = false;
+
   /// Each host runs alone for this long, or for the smallest link delay if that is less. The value does not
   /// change the trace. The default keeps hooks and run_until() conditions in exact global time order.
   Duration max_window = 1ns;

@@ -134,7 +134,7 @@ struct alignas(64) Outbox {
     batches[index].push_packet(arrival_time, datagram);
   }
 
-  void push_hop_packet(uint32_t directed_hop_index, LinkPacket packet) {
+  void push_hop_packet(uint32_t directed_hop_index, LinkPacket&& packet) {
     hop_indices.push_back(directed_hop_index);
     hop_packets.push_back(std::move(packet));
   }

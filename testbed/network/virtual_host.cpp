@@ -73,7 +73,8 @@ void VirtualHost::receive_batch(PacketBatch&& batch) {
 TimePoint VirtualHost::get_next_event_time() const {
   if (is_paused_) return kNoDeadline;
   TimePoint time = deadline_;
-  if (!arrivals_.empty()) time = std::min(time, arrivals_.front().get_front_time());
+  if (!arrivals_.empty())
+    time = std::min(time, std::max(arrivals_.front().get_front_time(), input_gate_.get_read_time()));
   if (node_ != nullptr && !tasks_.empty()) time = std::min(time, tasks_.begin()->first);
   const Duration resolution = topology_->options.timer_resolution;
   if (time > kNoDeadline - resolution) return kNoDeadline;
@@ -89,8 +90,8 @@ void VirtualHost::run_window(TimePoint end_time, Outbox& outbox) {
     __builtin_prefetch(&topology_->channels[batch.get_route().channel_index ^ 1U]);
   }
   for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
-    now_ = time;
-    deliver_due_packets();
+    const TimePoint last_time = std::exchange(now_, time);
+    deliver_due_packets(topology_->options.batches_input ? last_time : time);
     if (node_ == nullptr) continue;
     run_due_tasks();
     poll_node();
@@ -105,17 +106,18 @@ void VirtualHost::run_due_tasks() {
   }
 }
 
-void VirtualHost::deliver_due_packets() {
+void VirtualHost::deliver_due_packets(TimePoint min_time) {
   size_t remaining_count = std::exchange(delivery_limit_, SIZE_MAX);
   while (!arrivals_.empty() && arrivals_.front().get_front_time() <= now_) {
     std::ranges::pop_heap(arrivals_, kArrivesLater);
     PacketBatch& batch = arrivals_.back();
     const std::optional<NetworkPath> path = find_arrival_path(batch.get_route());
     while (!batch.is_empty() && batch.get_front_time() <= now_ && !(batch > arrivals_.front())) {
+      min_time = std::max(min_time, batch.get_front_time());
       const ByteSpan datagram = batch.pop_packet();
       if (!path || remaining_count == 0) continue;
       --remaining_count;
-      deliver_packet(batch.get_route(), *path, datagram);
+      deliver_packet(min_time, batch.get_route(), *path, datagram);
     }
     if (batch.is_empty()) {
       outbox_->storage_pool.release_storage(batch.take_storage());
@@ -140,15 +142,17 @@ std::optional<NetworkPath> VirtualHost::find_arrival_path(const PacketRoute& rou
                      .ecn = route.ecn};
 }
 
-void VirtualHost::deliver_packet(const PacketRoute& route, const NetworkPath& path, ByteSpan datagram) {
+void VirtualHost::deliver_packet(TimePoint time, const PacketRoute& route, const NetworkPath& path,
+                                 ByteSpan datagram) {
   const uint64_t packet_hash = std::hash<std::string_view>{}(as_string_view(datagram)) + route.channel_index;
   trace_hash_ =
-      Random((trace_hash_ + static_cast<uint64_t>(now_.time_since_epoch().count())) ^ packet_hash)();
+      Random((trace_hash_ + static_cast<uint64_t>(time.time_since_epoch().count())) ^ packet_hash)();
   if (topology_->arrival_observer) {
-    topology_->arrival_observer(now_, get_link_id(route.channel_index), get_direction(route.channel_index),
+    topology_->arrival_observer(time, get_link_id(route.channel_index), get_direction(route.channel_index),
                                 get_ip_size(topology_->options.payload_mode, datagram));
   }
-  node_->handle_datagram(now_, path, datagram);
+  input_gate_.count_datagram(datagram.size());
+  node_->handle_datagram(time, path, datagram);
 }
 
 void VirtualHost::poll_node() {
@@ -164,6 +168,8 @@ void VirtualHost::poll_node() {
     }
     deadline_ = now_ + 1ms;
   }
+  if (topology_->options.batches_input)
+    input_gate_.handle_poll(now_, deadline_, node_->get_max_input_delay());
   if (is_exiting_) stop_node();
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "testbed/link/input_gate.hpp"
 #include "testbed/network/packet_batch.hpp"
 
 namespace rankcast::testbed {
@@ -48,8 +49,10 @@ class VirtualHost final : public Executor, private DatagramSink {
   void send_allocated_datagrams();
   void send_filtered_datagram(const PacketRoute& route, ByteSpan datagram);
   void run_due_tasks();
-  void deliver_due_packets();
-  void deliver_packet(const PacketRoute& route, const NetworkPath& path, ByteSpan datagram);
+
+  /// Each packet gets its arrival time, but at least `min_time`.
+  void deliver_due_packets(TimePoint min_time);
+  void deliver_packet(TimePoint time, const PacketRoute& route, const NetworkPath& path, ByteSpan datagram);
 
   /// Returns nullopt if the host drops the packets of `route`.
   [[nodiscard]] std::optional<NetworkPath> find_arrival_path(const PacketRoute& route) const;
@@ -66,6 +69,7 @@ class VirtualHost final : public Executor, private DatagramSink {
   size_t delivery_limit_ = SIZE_MAX;  ///< The packets that the next wake-up may deliver.
   TimePoint now_;
   TimePoint deadline_ = kNoDeadline;
+  InputGate input_gate_;
   std::vector<PacketBatch> arrivals_;  ///< A min-heap.
   std::multimap<TimePoint, Task> tasks_;
   std::map<size_t, TimePoint> task_queue_end_times_;

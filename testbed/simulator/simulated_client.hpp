@@ -33,6 +33,9 @@ class SimulatedClient final : public SimulatedProcess, private Node, private Dat
   void destroy_node() override;
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  [[nodiscard]] Duration get_max_input_delay() const override {
+    return node_ ? node_->get_max_input_delay() : 0ns;
+  }
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
 
   decltype(auto) visit_node(auto visitor) const { return node_ ? visitor(*node_) : visitor(*baseline_node_); }

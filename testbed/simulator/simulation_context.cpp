@@ -45,6 +45,7 @@ NetworkOptions choose_network_options(const Scenario& scenario, const Simulation
               options.payload_mode.value_or(has_payload ? PayloadMode::kIncluded : PayloadMode::kOmitted),
           .task_latency = options.disk_latency,
           .timer_resolution = options.timer_resolution,
+          .batches_input = options.batches_input,
           .max_window = max_window,
           .thread_count = options.thread_count};
 }

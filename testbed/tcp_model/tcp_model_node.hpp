@@ -14,6 +14,7 @@ class TcpModelNode final : public Node, private DatagramSink {
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override;
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
+  [[nodiscard]] Duration get_max_input_delay() const override { return node_->get_max_input_delay(); }
 
  private:
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;

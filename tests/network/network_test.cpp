@@ -55,6 +55,34 @@ TEST_F(NetworkTest, DeliversAReplyToTheSocketOfItsRequest) {
   EXPECT_EQ(client_node.last_path, network.get_uplink_path(link));
 }
 
+TEST(NetworkInputTest, ABatchKeepsTheArrivalTimesAndSavesPolls) {
+  struct BatchingNode : EchoNode {
+    TimePoint poll(TimePoint now, DatagramSink& sink) override {
+      ++poll_count;
+      return EchoNode::poll(now, sink);
+    }
+    [[nodiscard]] Duration get_max_input_delay() const override { return 4ms; }
+    size_t poll_count = 0;
+  };
+  std::array<BatchingNode, 2> receivers;
+  for (const bool batches_input : {false, true}) {
+    EchoNode sender;
+    Network network({.batches_input = batches_input});
+    const HostId sender_host = network.add_host();
+    const HostId receiver_host = network.add_host();
+    // The link spaces the 200 packets by 1,024 us.
+    const LinkId link = network.add_link(sender_host, receiver_host, make_symmetric_link(1, 400ms));
+    sender.pending_sends.assign(200, {network.get_uplink_path(link), 0});
+    network.start_node(sender_host, sender);
+    network.start_node(receiver_host, receivers.at(batches_input ? 1 : 0));
+    network.run_for(1s);
+  }
+  EXPECT_EQ(receivers[0].arrival_times.size(), 200);
+  EXPECT_EQ(receivers[1].arrival_times, receivers[0].arrival_times);
+  EXPECT_GT(receivers[0].poll_count, 200);
+  EXPECT_THAT(receivers[1].poll_count, testing::AllOf(testing::Gt(50), testing::Lt(70)));
+}
+
 TEST_F(NetworkTest, APausedNodeReceivesBufferedPacketsWhenItResumes) {
   network.pause_node(server);
   send_request();
