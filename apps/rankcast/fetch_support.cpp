@@ -4,6 +4,7 @@
 
 #include "cli/process.hpp"
 #include "cli/progress_bar.hpp"
+#include "config/units.hpp"
 #include "library/interface_paths.hpp"
 #include "runtime/platform.hpp"
 
@@ -24,11 +25,18 @@ std::string shorten_path_label(const std::string& label) {
   return label.substr(start_index, label.find(',', start_index) - start_index);
 }
 
+std::string format_turn(const client::Turn& turn) {
+  return fmt::format("the router is full; expected start in {}, finish in {}",
+                     format_duration(from_seconds(turn.start_delay.count())),
+                     format_duration(from_seconds(turn.finish_delay.count())));
+}
+
 class FetchDisplay {
  public:
   explicit FetchDisplay(ProgressStyle style) : bar_(style) {}
 
-  void show_progress(TimePoint now, const client::Progress& progress) {
+  void show_progress(TimePoint now, const client::Progress& progress,
+                     const std::optional<client::Turn>& turn) {
     if (progress.verified_bytes != sample_.completed_bytes) last_progress_time_ = now;
     if (std::exchange(resumed_bytes_, progress.resumed_bytes) != progress.resumed_bytes) {
       resume_end_time_ = now + kStallDisplayDelay;
@@ -39,7 +47,8 @@ class FetchDisplay {
     if (progress.phase == client::Phase::kScanning) sample_.label = "scanning";
     if (progress.phase == client::Phase::kVerifying) sample_.label = "verifying";
     if (progress.phase == client::Phase::kCommitting) sample_.label = "committing";
-    if (progress.release.is_waiting) sample_.label = "waiting";
+    const bool waits_for_turn = turn && turn->is_waiting;
+    if (progress.release.is_waiting || waits_for_turn) sample_.label = "waiting";
     sample_.completed_bytes = progress.verified_bytes;
     sample_.total_bytes = progress.size_bytes.value_or(0);
     const bool is_stalled = now - last_progress_time_ >= kStallDisplayDelay;
@@ -52,6 +61,7 @@ class FetchDisplay {
         error_messages.push_back(sample_.paths[index].name + ": " + path.problem);
     }
     sample_.note = fmt::to_string(fmt::join(error_messages, "; "));
+    sample_.forecast = waits_for_turn ? format_turn(*turn) : "";
     if (progress.size_bytes || progress.release.is_waiting || is_stalled) bar_.add_sample(now, sample_);
   }
 
@@ -133,7 +143,7 @@ FetchResult fetch_with_progress(const ClientArguments& arguments, client::Option
 
   while (!outcome_event.wait_for_event(fetch.get_progress().release.is_waiting ? kWaitingRedrawInterval
                                                                                : kRedrawInterval)) {
-    display.show_progress(get_current_time(), fetch.get_progress());
+    display.show_progress(get_current_time(), fetch.get_progress(), fetch.get_turn());
   }
   fetch.cancel_transfer();  // Has an effect only if the event is a signal.
   const client::Outcome outcome = fetch.wait_for_outcome();

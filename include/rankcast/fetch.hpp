@@ -144,6 +144,15 @@ struct Progress {
   bool is_confirmed_by_origins = false;
 };
 
+/// A router whose port is full serves a few fetches at their full rate, while the others wait.
+struct Turn {
+  bool is_waiting = false;  ///< Every router has asked the fetch to wait. The timeout does not run meanwhile.
+
+  // Both count from the snapshot, and can change as other fetches start.
+  std::chrono::duration<double> start_delay{};  ///< Is 0 unless the fetch waits.
+  std::chrono::duration<double> finish_delay{};
+};
+
 /// Describes the files of a version. Progress has its content ID and its Release.
 struct NameInfo {
   std::uint64_t publish_time_us = 0;  ///< Since the Unix epoch.
@@ -330,6 +339,9 @@ class Fetch {
 
   /// Returns a snapshot that is at most 100 ms old, or the final one.
   [[nodiscard]] Progress get_progress() const;
+
+  /// Returns what the routers expect, from the same snapshot. Is empty unless they order their service.
+  [[nodiscard]] std::optional<Turn> get_turn() const;
 
   Outcome wait_for_outcome() const;
 

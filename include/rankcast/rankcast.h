@@ -75,6 +75,13 @@ typedef struct rankcast_statistics {
   double wait_s; /* Release::wait_time. */
 } rankcast_statistics;
 
+typedef struct rankcast_turn {
+  bool is_ordered; /* The fields below are valid. */
+  bool is_waiting;
+  double start_delay_s;
+  double finish_delay_s;
+} rankcast_turn;
+
 typedef struct rankcast_name_info {
   uint64_t publish_time_us;
   char publisher_key[65];
@@ -226,6 +233,7 @@ rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit
 
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
 rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_fetch_state* state);
+rankcast_status rankcast_get_turn(const rankcast_fetch* fetch, rankcast_turn* turn);
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release);
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,
                                            rankcast_path_progress* progress);

@@ -17,7 +17,8 @@ struct ProgressSample {
   uint64_t completed_bytes = 0;
   uint64_t total_bytes = 0;  ///< 0 if unknown.
   std::vector<Path> paths;
-  std::string note;  ///< If not empty, replaces the rates: the reason why the transfer waits.
+  std::string note;      ///< If not empty, replaces the rates: the reason why the transfer waits.
+  std::string forecast;  ///< The same, but a new value is not printed at once, so it can count down.
 };
 
 }  // namespace rankcast

@@ -80,8 +80,9 @@ std::vector<std::string> ProgressBar::format_lines() const {
   const ProgressSample& last = window_.back().sample;
   const Duration interval = window_.back().time - window_.front().time;
   std::vector<std::string> lines{format_completion()};
-  if (!last.note.empty()) lines.push_back("  " + last.note);
-  if (!last.note.empty() || interval == Duration::zero()) return lines;
+  const std::string& note = last.forecast.empty() ? last.note : last.forecast;
+  if (!note.empty()) lines.push_back("  " + note);
+  if (!note.empty() || interval == Duration::zero()) return lines;
 
   const double rate_bps = compute_rate_bps(first.completed_bytes, last.completed_bytes, interval);
   if (rate_bps > 0 && last.total_bytes >= last.completed_bytes) {

@@ -75,15 +75,21 @@ void FetchNode::report_fetch(TimePoint now) {
     reporter_->skip_report(now);
     return;
   }
+  const FetchProgress progress = !result || *result ? get_progress() : FetchProgress{};
+  // A preload that waits for its release has no result until then.
+  const bool is_preloaded = get_resolution().is_waiting && progress.verified_bytes == progress.size_bytes;
   FetchPhase phase = FetchPhase::kActive;
-  if (result) {
+  if (result || is_preloaded) {
     // A fetch that has only verified its output is no download.
-    const FetchProgress progress = *result ? get_progress() : FetchProgress{};
     phase = progress.verified_bytes > progress.resumed_bytes ? FetchPhase::kCompleted : FetchPhase::kAborted;
   }
   reporter_->send_report(now, connection_->get_paths().list_faces(), get_manifest()->content_id, phase,
                          count_useful_bytes());
-  if (result) reporter_.reset();
+  if (result) {
+    reporter_.reset();
+  } else if (is_preloaded) {
+    reporter_ = std::make_unique<FetchReporter>(connection_->get_faces(), count_useful_bytes());
+  }
 }
 
 TimePoint FetchNode::poll_idle_connection(TimePoint now, Duration keep_alive_time) {

@@ -351,6 +351,17 @@ const char* rankcast_get_later_version_name(const rankcast_fetch* fetch) {
   return name;
 }
 
+rankcast_status rankcast_get_turn(const rankcast_fetch* fetch, rankcast_turn* turn) {
+  return catch_errors([&] {
+    const std::optional<client::Turn> current = check_pointer(fetch, "fetch")->get_turn();
+    const client::Turn fields = current.value_or(client::Turn{});
+    *check_pointer(turn, "turn") = {.is_ordered = current.has_value(),
+                                    .is_waiting = fields.is_waiting,
+                                    .start_delay_s = fields.start_delay.count(),
+                                    .finish_delay_s = fields.finish_delay.count()};
+  });
+}
+
 rankcast_status rankcast_get_statistics(const rankcast_fetch* fetch, rankcast_statistics* statistics) {
   return catch_errors([&] {
     const client::Progress progress = check_pointer(fetch, "fetch")->get_progress();

@@ -125,6 +125,7 @@ class Fetch::Implementation {
     {
       const std::scoped_lock lock(mutex_);
       progress_ = progress;
+      turn_ = session_->get_turn();
     }
     if (options_.on_progress) options_.on_progress(progress);
   }
@@ -141,8 +142,9 @@ class Fetch::Implementation {
   std::promise<Outcome> outcome_promise_;
   std::shared_future<Outcome> outcome_ = outcome_promise_.get_future();
 
-  std::mutex mutex_;  ///< Guards the next two members.
+  std::mutex mutex_;  ///< Guards the next three members.
   Progress progress_;
+  std::optional<Turn> turn_;
   size_t path_count_;
 
   std::unique_ptr<Thread> thread_;
@@ -192,6 +194,11 @@ void Fetch::resume_transfer() {
 }
 
 void Fetch::cancel_transfer() { implementation_->request_cancellation(); }
+
+std::optional<Turn> Fetch::get_turn() const {
+  const std::scoped_lock lock(implementation_->mutex_);
+  return implementation_->turn_;
+}
 
 Progress Fetch::get_progress() const {
   const std::scoped_lock lock(implementation_->mutex_);

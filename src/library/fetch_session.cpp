@@ -244,6 +244,14 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
   return outcome;
 }
 
+std::optional<Turn> FetchSession::get_turn() const {
+  const FaceService service = connection_->get_node().get_service();
+  if (service.state == ServiceState::kUnordered) return std::nullopt;
+  const TimePoint now = get_current_time();
+  const TimePoint start_time = service.is_waiting() ? std::max(service.start_time, now) : now;
+  return Turn{service.is_waiting(), start_time - now, std::max(service.finish_time, start_time) - now};
+}
+
 Progress FetchSession::get_progress() const {
   const FetchNode& node = connection_->get_node();
   const ConsumerCounters& counters = node.get_counters();

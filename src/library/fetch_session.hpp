@@ -30,6 +30,7 @@ class FetchSession {
                     const std::function<void()>& report_progress);
 
   [[nodiscard]] Progress get_progress() const;
+  [[nodiscard]] std::optional<Turn> get_turn() const;
 
  private:
   explicit FetchSession(Connection& connection);

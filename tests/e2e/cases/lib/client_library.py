@@ -129,6 +129,15 @@ class FetchState(Structure):
     ]
 
 
+class Turn(Structure):
+    _fields_ = [
+        ("is_ordered", c_bool),
+        ("is_waiting", c_bool),
+        ("start_delay_s", c_double),
+        ("finish_delay_s", c_double),
+    ]
+
+
 class NameInfo(Structure):
     _fields_ = [
         ("publish_time_us", c_uint64),
@@ -273,6 +282,9 @@ class Fetch:
 
     def get_state(self):
         return self.read_structure(self.library.rankcast_get_fetch_state, FetchState())
+
+    def get_turn(self):
+        return self.read_structure(self.library.rankcast_get_turn, Turn())
 
     def get_release(self):
         return self.read_structure(self.library.rankcast_get_release, Release())
