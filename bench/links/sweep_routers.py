@@ -4,13 +4,11 @@
 import math
 import random
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Any
 
-from fetch_case import BACKBONE, Report, Testbed, format_document
-from sweep_support import Row, exit_if_invalid, make_argument_parser, print_table
+from fetch_case import BACKBONE, Report, format_document
+from sweep_support import Row, add_scenario_directory_option, make_argument_parser, run_sweep
 
 DEMAND_FRACTION = 0.9
 SKEW_FACTOR = 10
@@ -138,27 +136,13 @@ def main() -> None:
     parser.add_argument("--access-mbps", type=float, default=10)
     parser.add_argument("--duration", type=float, default=30, help="seconds of content at the access rate")
     parser.add_argument("--arrival-span", type=float, default=10, help="seconds in which all consoles start")
-    parser.add_argument("--scenario-directory", type=Path, help="only write each CASE-SEED.toml here")
+    add_scenario_directory_option(parser)
     arguments = parser.parse_args()
     launch = Launch(arguments.regions, arguments.routers_per_region, arguments.consoles_per_router,
                     arguments.access_mbps, arguments.duration, arguments.arrival_span)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     scenarios = {case: [launch.format_case(case, seed) for seed in seeds] for case in arguments.cases}
-    if directory := arguments.scenario_directory:
-        directory.mkdir(parents=True, exist_ok=True)
-        for name, texts in scenarios.items():
-            for seed, text in zip(seeds, texts):
-                (directory / f"{name}-{seed}.toml").write_text(text)
-        return
-
-    testbed = Testbed(arguments.testbed, arguments.back_end)
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        runs = {name: [executor.submit(testbed.run_scenario, text) for text in texts]
-                for name, texts in scenarios.items()}
-        print_table({"case": name} | summarize_reports([future.result() for future in futures])
-                    for name, futures in runs.items())
-    exit_if_invalid(sum(bool(future.result()["invalid_reasons"])
-                        for futures in runs.values() for future in futures))
+    run_sweep(arguments, scenarios, summarize_reports)
 
 
 if __name__ == "__main__":

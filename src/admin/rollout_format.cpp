@@ -53,6 +53,9 @@ json describe_router(const RouterReport& router) {
                       {"egress_bps", status.egress_bps},
                       {"cpu_percent", status.cpu_percent},
                       {"starved_percent", status.starved_percent},
+                      {"backlog_bytes", status.backlog_bytes},
+                      {"backlog_s", status.backlog_seconds},
+                      {"waiting_fetches", status.waiting_count},
                       {"is_draining", status.is_draining},
                       {"version", status.version.empty() ? json() : json(status.version)}});
   return description;
@@ -62,14 +65,20 @@ json describe_total(const std::vector<RouterReport>& routers) {
   FetchSpeeds fetches;
   double share_sum = 0;
   size_t warm_count = 0;
+  uint64_t backlog_bytes = 0;
+  uint64_t max_backlog_seconds = 0;
   for (const RouterReport& router : routers) {
     fetches.add_speeds(router.status.primary_fetches);
     share_sum += get_cached_share(router.status);
     warm_count += get_cached_share(router.status) >= 1 ? 1 : 0;
+    backlog_bytes += router.status.backlog_bytes;
+    max_backlog_seconds = std::max(max_backlog_seconds, router.status.backlog_seconds);
   }
   json total = describe_fetches(fetches);
   total.update({{"router_count", routers.size()},
                 {"warm_router_count", warm_count},
+                {"backlog_bytes", backlog_bytes},
+                {"expected_end_s", max_backlog_seconds},
                 {"cached_share", share_sum / static_cast<double>(std::max<size_t>(routers.size(), 1))}});
   return total;
 }
@@ -89,6 +98,10 @@ std::string format_speed(const json& rate_bps) {
   return rate_bps.is_null() ? "-" : format_rate(rate_bps.get<double>());
 }
 
+std::string format_seconds(const json& seconds) {
+  return format_duration(from_seconds(std::min(seconds.get<double>(), to_seconds(999h))));
+}
+
 std::string format_total(const json& total) {
   std::vector<std::vector<std::string>> rows{{"FETCHES", "COUNT", "SPEED P10", "P50", "P90"}};
   for (const std::string phase : {"active", "completed"}) {
@@ -96,13 +109,19 @@ std::string format_total(const json& total) {
     rows.push_back({phase, total[phase + "_fetches"].dump(), format_speed(speeds["p10_bps"]),
                     format_speed(speeds["p50_bps"]), format_speed(speeds["p90_bps"])});
   }
-  return fmt::format("{} cached; {} of {} routers are warm\n\n{}", format_share(total["cached_share"]),
-                     total["warm_router_count"].dump(), total["router_count"].dump(), format_table(rows));
+  const std::string backlog = total["expected_end_s"] == 0
+                                  ? ""
+                                  : fmt::format("\nbacklog of all names: {}; expected end in {}",
+                                                format_size(total["backlog_bytes"].get<uint64_t>()),
+                                                format_seconds(total["expected_end_s"]));
+  return fmt::format("{} cached; {} of {} routers are warm{}\n\n{}", format_share(total["cached_share"]),
+                     total["warm_router_count"].dump(), total["router_count"].dump(), backlog,
+                     format_table(rows));
 }
 
 std::string format_routers(const json& routers) {
   std::vector<std::vector<std::string>> rows{{"ROUTER", "CACHED", "ACTIVE", "COMPLETED", "SPEED P10", "P50",
-                                              "P90", "EGRESS", "CPU", "LIMIT", "VERSION"}};
+                                              "P90", "EGRESS", "BACKLOG", "CPU", "LIMIT", "VERSION"}};
   for (size_t index = 0; index < std::min(routers.size(), kMaxShownRouterCount); ++index) {
     const json& router = routers[index];
     const json& speeds = router[router["active_fetches"] > 0 ? "active_speeds" : "completed_speeds"];
@@ -111,6 +130,7 @@ std::string format_routers(const json& routers) {
          router["content_id"].is_null() ? "unknown name" : format_share(router["cached_share"]),
          router["active_fetches"].dump(), router["completed_fetches"].dump(), format_speed(speeds["p10_bps"]),
          format_speed(speeds["p50_bps"]), format_speed(speeds["p90_bps"]), format_speed(router["egress_bps"]),
+         router["backlog_s"] == 0 ? "-" : format_seconds(router["backlog_s"]),
          router["cpu_percent"].dump() + "%", router["limit"],
          router["version"].is_null() ? json("< 0.5.0") : router["version"]});
   }

@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "consumer/consumer.hpp"
-#include "discovery/referral.hpp"
+#include "discovery/port_load.hpp"
 
 namespace rankcast {
 
@@ -32,11 +32,15 @@ inline constexpr int kMaxEndpointRetryDoublings = 8;
 /// A path without progress for this long has no transfer that a new session could slow.
 inline constexpr Duration kPathIdleTime = 1s;
 
+/// The lowest rate limit. An endpoint that delivers less beside another one is closed.
+inline constexpr double kMinFaceRatePps = 10;
+
 /// Every state but kClosed has a face that gets requests.
 enum class EndpointState : uint8_t {
   kClosed,
-  kRacing,   ///< Opened by a failover. The racing endpoint that delivers most becomes active.
-  kProbing,  ///< Opened beside the active endpoints, at a limited rate.
+  kRacing,     ///< Opened by a failover. The racing endpoint that delivers most becomes active.
+  kProbing,    ///< Opened beside the active endpoints, at a limited rate.
+  kCandidate,  ///< Opened to replace an endpoint whose port is full, at any rate.
   kActive,
   kLeaving,  ///< Limited to what the other endpoints do not deliver. It closes if they replace it.
 };
@@ -62,6 +66,10 @@ struct FaceMeasurement {
   // The same for a group, which a noisy probe hides for a period.
   TimePoint group_time = TimePoint::min();
   bool is_in_group = false;
+
+  // From the router's last LoadNotice.
+  Overload overload = Overload::kNone;
+  double rate_limit_pps = INFINITY;
 };
 
 struct Endpoint {
@@ -72,6 +80,7 @@ struct Endpoint {
   bool is_listed = false;  ///< The caller has named it. Otherwise a router has.
   bool is_remote = false;
   bool has_redirected = false;
+  bool was_offered = false;  ///< Another router has offered it, so it offers a nearer router in turn.
   RouterLoad load = RouterLoad::kNormal;
 
   EndpointState state = EndpointState::kClosed;
@@ -85,6 +94,7 @@ struct Endpoint {
   [[nodiscard]] bool is_open() const { return state != EndpointState::kClosed; }
   [[nodiscard]] bool is_tcp() const { return network_path.is_tcp(); }
   [[nodiscard]] bool is_draining() const { return load == RouterLoad::kDraining; }
+  [[nodiscard]] bool is_overloaded() const { return rankcast::is_overloaded(face.overload); }
   [[nodiscard]] bool has_delivered() const { return progress_time >= open_time; }
   [[nodiscard]] Tier get_tier() const { return {is_draining(), is_remote, is_tcp()}; }
 };

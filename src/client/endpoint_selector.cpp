@@ -10,9 +10,6 @@ namespace {
 /// between routers that are too small for a handover to measure.
 constexpr size_t kBalancingFaceCount = 2;
 
-/// The lowest rate limit. An endpoint that delivers less beside another one is closed.
-constexpr double kMinFaceRatePps = 10;
-
 /// With the jitter, clients return to a recovered router within 10 s.
 constexpr Duration kMaxCycleInterval = 4s;
 
@@ -66,13 +63,34 @@ void EndpointSelector::fail_over(TimePoint now, RaceLimit limit) {
 }
 
 void EndpointSelector::handle_referral(TimePoint now, const Endpoint& sender, const Referral& referral) {
+  const Endpoint::Tier expected_tier = sender.get_tier();
   if (const Endpoint* target = table_->add_referral(now, sender, referral)) {
     race_.replace_endpoint(now, sender, *target);
     cancel_cycle(now);
-  } else if (sender.is_draining() && sender.state == EndpointState::kProbing) {
+  } else if (sender.get_tier() > expected_tier && sender.state == EndpointState::kProbing) {
     table_->set_state(now, sender, EndpointState::kClosed);
   } else if (sender.is_draining() && sender.state == EndpointState::kActive) {
     cycle_delay_ = cycle_interval_ = {};
+  }
+}
+
+void EndpointSelector::handle_load_notice(TimePoint now, const Endpoint& sender, const LoadNotice& notice,
+                                          const PathDemand& demand) {
+  const Endpoint* target = table_->add_load_notice(now, sender, notice);
+  if (target == nullptr || sender.state != EndpointState::kActive || race_.is_running() ||
+      table_->find_endpoint(EndpointState::kCandidate) != nullptr)
+    return;
+  if (target->get_tier() >= sender.get_tier() || mover_.is_waiting(sender)) {
+    if (!mover_.accepts_offer(now, sender, demand.remaining_time_s)) return;
+    table_->close_endpoints(
+        now, [](const Endpoint& endpoint) { return endpoint.state == EndpointState::kProbing; });
+    if (const Endpoint* leaving = table_->find_endpoint(EndpointState::kLeaving))
+      table_->set_state(now, *leaving, EndpointState::kActive);
+    mover_.follow_offer(now, sender, *target);
+  } else if (table_->list_endpoints(&Endpoint::is_open).size() == 1 &&
+             demand.remaining_time_s > 2 * kMaxStepRounds * to_seconds(get_round().duration)) {
+    // The return to a nearer router gains no time, so a handover keeps the goodput.
+    start_probe(now, *target);
   }
 }
 
@@ -125,7 +143,8 @@ void EndpointSelector::open_drain_candidate(TimePoint now, const Endpoint& curre
 }
 
 void EndpointSelector::cancel_cycle(TimePoint now) {
-  for (const EndpointState state : {EndpointState::kProbing, EndpointState::kLeaving}) {
+  for (const EndpointState state :
+       {EndpointState::kProbing, EndpointState::kCandidate, EndpointState::kLeaving}) {
     if (const Endpoint* endpoint = table_->find_endpoint(state))
       table_->set_state(now, *endpoint, EndpointState::kRacing);
   }
@@ -136,6 +155,10 @@ void EndpointSelector::cancel_cycle(TimePoint now) {
 
 void EndpointSelector::update_selection(TimePoint now, const PathDemand& demand) {
   drain_start_time_ = now;
+  if (mover_.update_move(now, demand.rate_limit_pps)) {
+    schedule_cycle(kMaxCycleInterval);
+    return;
+  }
   if (race_.is_running()) {
     race_.try_to_finish(now, kMinProbeRounds * meter_.get_round_duration());
     meter_.start_round(now);
@@ -192,10 +215,14 @@ void EndpointSelector::update_idle_cycle(TimePoint now, const Endpoints& open, c
   const Round& round = get_round();
   const Endpoint* candidate = select_probe(now, open);
   const Endpoint::Tier tier = open.back()->get_tier();
+  const Endpoint& main = *table_->find_main_endpoint();
+  const bool awaits_offer = open.size() == 1 && main.was_offered && !main.is_draining() && !main.is_tcp() &&
+                            (main.face.overload == Overload::kConfirmed ||
+                             round.goodput_pps > kSlowdownFraction * round.capacity_pps);
   const bool is_ideal =
-      (round.is_link_full() || table_->find_main_endpoint()->face.is_policed) &&
-      open.front()->get_tier() == tier &&
-      (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate)));
+      awaits_offer ||
+      ((round.is_link_full() || main.face.is_policed) && open.front()->get_tier() == tier &&
+       (candidate == nullptr || (candidate->get_tier() == tier && !table_->is_home(*candidate))));
   // On a full link, only a slow router without other clients can be improved on. One cycle finds that.
   cycle_delay_ -= round.duration / (is_ideal ? kRareProbeInterval / kMaxCycleInterval : 1);
   if (needs_more_uplinks()) {
@@ -270,14 +297,15 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
       return &endpoint == &table_->get_other_transport(main) && !main.face.is_in_group;
     // All clients of the network know the bootstrap routers, and would overload them.
     if (endpoint.is_listed && endpoint.is_remote) return false;
+    // A full router knows which remote routers have room, and whether moves to them have helped.
+    if (endpoint.is_remote && main.face.overload != Overload::kNone) return false;
     return endpoint.is_draining() || kFallbackGain * round.goodput_pps < round.capacity_pps;
   });
   std::ranges::shuffle(candidates, random_);
   std::ranges::stable_sort(candidates, {}, &Endpoint::get_tier);
   // A higher tier is probed soon after the start or a collapse, and otherwise rarely.
   for (const Endpoint* endpoint : candidates) {
-    const Duration first_delay =
-        endpoint->is_draining() ? kRareProbeInterval : add_jitter(kEndpointConnectTimeout, random_);
+    const Duration first_delay = sample_first_probe_delay(*endpoint);
     TimePoint& probe_time =
         fallback_probe_times_.try_emplace(endpoint->get_tier(), now + first_delay).first->second;
     const bool is_new_collapse = round.collapse_time <= now - kEndpointConnectTimeout &&
@@ -287,6 +315,20 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
     return endpoint;
   }
   return nullptr;
+}
+
+Duration EndpointSelector::sample_first_probe_delay(const Endpoint& fallback) {
+  if (fallback.is_draining()) return kRareProbeInterval;
+  // An overload is reported within a few seconds.
+  return add_jitter(is_probe_for_overload(fallback) || !fallback.is_remote ? kEndpointConnectTimeout
+                                                                           : 2 * kMaxCycleInterval,
+                    random_);
+}
+
+bool EndpointSelector::is_probe_for_overload(const Endpoint& fallback) const {
+  const Endpoint* active = table_->find_endpoint(EndpointState::kActive);
+  return active != nullptr && fallback.is_remote && !active->is_remote &&
+         !table_->get_face(*active).remote_parameters.accepts_demand;
 }
 
 void EndpointSelector::start_probe(TimePoint now, const Endpoint& endpoint) {
@@ -306,7 +348,10 @@ void EndpointSelector::update_probe(TimePoint now, const Endpoints& open, const 
     if (is_silent && is_peer && !get_round().is_link_full()) return;
     // Such a probe costs no Data, so it needs little backoff unless UDP is blocked.
     schedule_cycle(2 * (is_silent && !active.is_tcp() ? kMinCycleInterval : cycle_interval_));
-  } else if (is_peer && is_more_congested(probed, active)) {
+  } else if ((is_peer && is_more_congested(probed, active)) ||
+             (probed.is_overloaded() && !active.is_overloaded() && !active.is_draining() &&
+              probed.is_tcp() == active.is_tcp() &&
+              get_round().goodput_pps > kSlowdownFraction * get_round().capacity_pps)) {
     close_endpoint(now, probed, CloseReason::kCongested);
     schedule_cycle(cycle_interval_);
   } else if ((probed.has_delivered() || probed.face.status.is_waiting) && needs_more_uplinks()) {
@@ -408,15 +453,8 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
       get_round().has_slowed || is_lossy || (!has_progressed && ++step_.round_count >= kMaxStepRounds);
   const bool is_fallback = leaving.get_tier() > open.front()->get_tier();
   double required_pps = ((1 - kGoodputTolerance) * step_.reference_pps) - kMinFaceRatePps;
-  // UDP that meets no policer and no queue of its own gets its share of the link, and TCP takes more.
-  const bool is_tcp_unfair =
-      leaving.is_tcp() && !open.front()->is_tcp() && !is_lossy && !preferred.link.is_policed &&
-      table_->get_face(*open.front()).smoothed_rtt < table_->get_face(leaving).smoothed_rtt + kDelayMargin;
-  // The burst of a policer would look like a return of UDP.
-  const bool is_udp_policed =
-      leaving.is_tcp() && (is_lossy || preferred.is_policed) && !preferred.is_in_group;
-  if (has_timed_out && is_fallback && (leaving.is_draining() || !is_udp_policed))
-    required_pps = leaving.is_draining() || is_tcp_unfair ? 0 : step_.reference_pps / kFallbackGain;
+  if (has_timed_out && is_fallback)
+    required_pps = find_fallback_replacement_pps(*open.front(), leaving).value_or(required_pps);
   const bool has_replacement = can_replace(*open.front(), leaving);
   if (other_pps > std::max(required_pps, 0.0) || (has_timed_out && has_replacement)) {
     close_endpoint(now, leaving);
@@ -428,6 +466,27 @@ void EndpointSelector::update_handover(TimePoint now, const Endpoints& open, con
     // If the probed router has added something, another one may add more.
     schedule_cycle(step_.follows_probe && !is_fallback ? kMinCycleInterval : 2 * cycle_interval_);
   }
+}
+
+std::optional<double> EndpointSelector::find_fallback_replacement_pps(const Endpoint& preferred,
+                                                                      const Endpoint& leaving) const {
+  if (leaving.is_draining()) return 0;
+  const FaceMeasurement& face = preferred.face;
+  if (!leaving.is_tcp() || preferred.is_tcp()) {
+    if (face.overload == Overload::kRefuted) return 0;
+    // An overloaded router has passed the path on for a smaller gain than a probe needs.
+    if (leaving.was_offered) return std::nullopt;
+  }
+  if (leaving.is_tcp()) {
+    const bool is_lossy = is_loss_heavy(face.round_lost_count, face.round_slice_count);
+    // The burst of a policer would look like a return of UDP.
+    if ((is_lossy || face.is_policed) && !face.is_in_group) return std::nullopt;
+    // UDP that meets no policer and no queue of its own gets its share of the link, and TCP takes more.
+    if (!preferred.is_tcp() && !is_lossy && !face.link.is_policed &&
+        table_->get_face(preferred).smoothed_rtt < table_->get_face(leaving).smoothed_rtt + kDelayMargin)
+      return 0;
+  }
+  return step_.reference_pps / kFallbackGain;
 }
 
 void EndpointSelector::close_endpoint(TimePoint now, const Endpoint& endpoint, CloseReason reason) {
@@ -475,12 +534,13 @@ double EndpointSelector::get_rate_limit_pps(const Endpoint& endpoint) const {
       const double max_pps = (kFallbackGain - 1) / kSlowdownFraction *
                              std::max(reference_pps, total_pps - endpoint.face.goodput_pps);
       // The controller of a distant router would not follow a rising limit within the rounds of a probe.
-      const bool starts_at_maximum = get_round().has_collapsed() || active->face.is_policed ||
-                                     (endpoint.is_remote && !active->is_remote);
+      const bool starts_at_maximum =
+          get_round().has_collapsed() || active->face.is_policed || is_probe_for_overload(endpoint);
       goodput_pps = starts_at_maximum ? max_pps : std::min(goodput_pps, max_pps);
     }
   }
-  return std::max(goodput_pps * (1 + endpoint.face.link.loss_rate), kMinFaceRatePps);
+  return std::max(std::min(goodput_pps * (1 + endpoint.face.link.loss_rate), endpoint.face.rate_limit_pps),
+                  kMinFaceRatePps);
 }
 
 double EndpointSelector::get_coupled_rate_pps(const Endpoint& endpoint) const {

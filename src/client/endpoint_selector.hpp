@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "client/endpoint_mover.hpp"
 #include "client/endpoint_race.hpp"
 #include "client/round_meter.hpp"
 
@@ -30,8 +31,10 @@ class EndpointSelector {
   [[nodiscard]] TimePoint get_failover_time() const { return race_.get_open_time(); }
 
   void handle_referral(TimePoint now, const Endpoint& sender, const Referral& referral);
+  void handle_load_notice(TimePoint now, const Endpoint& sender, const LoadNotice& notice,
+                          const PathDemand& demand);
 
-  /// Call it after EndpointTable::measure_faces(), while the path makes progress.
+  /// Call it after EndpointTable::measure_faces(), while the path makes progress or waits for its turn.
   void update_selection(TimePoint now, const PathDemand& demand);
 
   /// Moves a path without a transfer from a draining router to one that reaches the origins. Call it while
@@ -41,7 +44,7 @@ class EndpointSelector {
   /// Discards the current round, whose goodput says nothing about the endpoints.
   void restart_round(TimePoint now) { meter_.start_round(now); }
 
-  /// Is infinite unless `endpoint` is probing or leaving.
+  /// Is infinite unless `endpoint` is probing or leaving, or its router sets a limit.
   [[nodiscard]] double get_rate_limit_pps(const Endpoint& endpoint) const;
 
   /// Returns the goodput of the other endpoints that the controller of `endpoint` counts as its own.
@@ -70,11 +73,20 @@ class EndpointSelector {
 
   /// Returns whether the upstreams of the routers limit the path, so that each further router adds its own.
   [[nodiscard]] bool needs_more_uplinks() const;
+  Duration sample_first_probe_delay(const Endpoint& fallback);
   void start_probe(TimePoint now, const Endpoint& endpoint);
   void update_probe(TimePoint now, const Endpoints& open, const Endpoint& probed);
   void update_fallback_probe(TimePoint now, const Endpoints& open, const Endpoint& probed);
   void start_handover(TimePoint now, const Endpoints& open, const Endpoint* probed);
   void update_handover(TimePoint now, const Endpoints& open, const Endpoint& leaving);
+
+  /// Returns the goodput that replaces the fallback `leaving` at the end of its handover, or nullopt if only
+  /// the whole goodput does.
+  [[nodiscard]] std::optional<double> find_fallback_replacement_pps(const Endpoint& preferred,
+                                                                    const Endpoint& leaving) const;
+
+  /// Returns whether `fallback` is remote, and the path's router cannot report an overload.
+  [[nodiscard]] bool is_probe_for_overload(const Endpoint& fallback) const;
 
   /// Returns whether `probed` has a much longer queue or a much higher loss than `active`.
   [[nodiscard]] bool is_more_congested(const Endpoint& probed, const Endpoint& active) const;
@@ -98,6 +110,7 @@ class EndpointSelector {
   Random random_;
   EndpointRace race_{*table_, random_};
   RoundMeter meter_{*table_};
+  EndpointMover mover_{*table_, meter_, random_};
   Step step_;
   Duration cycle_interval_{};  ///< Doubles with each cycle that gains nothing. Is 0 after a slowdown.
   Duration cycle_delay_{};     ///< Until the next cycle.

@@ -81,6 +81,21 @@ const Endpoint* EndpointTable::add_referral(TimePoint now, const Endpoint& sende
   return target;
 }
 
+const Endpoint* EndpointTable::add_load_notice(TimePoint now, const Endpoint& sender,
+                                               const LoadNotice& notice) {
+  FaceMeasurement& face = get_entry(sender).face;
+  face.overload = notice.overload;
+  face.rate_limit_pps = notice.rate_limit_pps ? static_cast<double>(*notice.rate_limit_pps) : INFINITY;
+  if (!notice.offer || is_pinned_) return nullptr;
+  add_referred_routers(sender.network_path, {*notice.offer});
+  NetworkPath target_path = sender.network_path;
+  target_path.remote = notice.offer->address;
+  const Endpoint* target = find_endpoint(target_path);
+  if (target == nullptr || target->is_open() || now < target->retry_time) return nullptr;
+  get_entry(*target).was_offered = true;
+  return target;
+}
+
 void EndpointTable::add_referred_routers(const NetworkPath& network_path,
                                          const std::vector<ReferredRouter>& routers) {
   const auto is_router_open = [this](const Endpoint& endpoint) {

@@ -22,6 +22,9 @@ class EndpointTable {
   /// `sender` at once, or nullptr.
   const Endpoint* add_referral(TimePoint now, const Endpoint& sender, const Referral& referral);
 
+  /// Records the load of `sender`. Returns the closed endpoint that it offers, or nullptr.
+  const Endpoint* add_load_notice(TimePoint now, const Endpoint& sender, const LoadNotice& notice);
+
   // See FetchNode.
   void set_remembered_routers(uint16_t socket_index, const std::vector<SocketAddress>& addresses);
   [[nodiscard]] std::vector<SocketAddress> list_good_routers() const;

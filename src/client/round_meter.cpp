@@ -57,6 +57,7 @@ bool RoundMeter::finish_round(TimePoint now, double rate_limit_pps) {
   if (kFallbackGain * round.goodput_pps < peak_pps_)
     round.collapse_time = std::min(round_.collapse_time, now);
   baseline_pps_ = round.has_slowed ? round.goodput_pps : std::midpoint(baseline_pps_, round.sustained_pps);
+  recent_peak_pps_ = std::max(round.goodput_pps, std::midpoint(recent_peak_pps_, baseline_pps_));
   round_ = round;
   return true;
 }

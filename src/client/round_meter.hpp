@@ -57,6 +57,9 @@ class RoundMeter {
   void clear_trend() { round_.goodput_pps = baseline_pps_ = 0; }
 
   [[nodiscard]] const Round& get_last_round() const { return round_; }
+
+  /// Returns the highest goodput of the last few rounds.
+  [[nodiscard]] double get_recent_peak_pps() const { return recent_peak_pps_; }
   [[nodiscard]] Duration get_round_duration() const;
 
  private:
@@ -65,7 +68,8 @@ class RoundMeter {
   Round round_;
   TimePoint full_link_time_ = TimePoint::min();  ///< The end of the latest round that filled the link.
   double baseline_pps_ = 0;                      ///< The smoothed goodput.
-  double peak_pps_ = 0;                          ///< Follows the goodput downwards only slowly.
+  double recent_peak_pps_ = 0;
+  double peak_pps_ = 0;  ///< Follows the goodput downwards only slowly.
 };
 
 }  // namespace rankcast

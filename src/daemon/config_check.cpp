@@ -68,6 +68,8 @@ json describe_router_settings(const RouterOptions& options) {
   json settings{{"cache_size_bytes", options.cache_size_bytes}, {"threads", options.worker_count}};
   if (options.disk_cache) settings["disk_cache_size_bytes"] = options.disk_cache->capacity_bytes;
   if (options.egress_limit_bps) settings["egress_limit"] = format_rate(*options.egress_limit_bps);
+  if (options.discovery.overflow_limit_bps)
+    settings["overflow_limit"] = format_rate(*options.discovery.overflow_limit_bps);
   if (options.discovery.public_address)
     settings["public_address"] = options.discovery.public_address->to_string();
   for (const IpPrefix& prefix : options.discovery.client_prefixes)

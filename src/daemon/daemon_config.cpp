@@ -238,6 +238,7 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("threads", options.worker_count, parse_worker_count);
   reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
   reader.read_value("service", options.service_policy, parse_service_policy);
+  reader.read_value("overflow-limit", options.discovery.overflow_limit_bps, parse_rate);
   reader.read_value("public-address", options.discovery.public_address, resolve_public_address);
   reader.visit_values("client-prefix", [&](const SettingValue& value) -> Result<> {
     std::vector<IpPrefix>& prefixes = options.discovery.client_prefixes;

@@ -117,6 +117,8 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
        "Where clients reach this router; other routers refer clients to it (default: none)"},
       {"client-prefix", "CIDR", "Addresses of the clients that are near this router, such as 192.0.2.0/24",
        kRepeated},
+      {"overflow-limit", "RATE",
+       "Most traffic to the clients of other regions; 0bit/s refuses them (default: none)"},
   };
   const std::vector<SettingDefinition> origin_definitions{
       {"store", "DIRECTORY", "Durable store of published content (required)"},

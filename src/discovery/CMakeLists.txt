@@ -1,1 +1,1 @@
-rankcast_add_library(discovery rankcast_face rankcast_identity nlohmann_json::nlohmann_json)
+rankcast_add_library(discovery rankcast_face rankcast_identity rankcast_ordering nlohmann_json::nlohmann_json)

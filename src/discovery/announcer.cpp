@@ -18,7 +18,7 @@ constexpr int kMaxProofsPerClaim = 16;
 Announcer::Announcer(FaceTable& faces, AnnouncementLog& log, const RouterDiscovery& router)
     : faces_(&faces),
       log_(&log),
-      load_meter_(&router.load_meter),
+      router_(&router),
       claim_{.node_id = faces.get_options().node_id,
              .address = router.options.public_address.value_or(SocketAddress{}),
              .client_prefixes = router.options.client_prefixes} {}
@@ -29,7 +29,7 @@ bool Announcer::is_announced() const {
 }
 
 void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neighbors) {
-  const RouterLoad load = load_meter_->get_load();
+  const RouterLoad load = router_->load_meter.get_load();
   if (load == RouterLoad::kDraining ||
       claim_.signer.certificate_der != faces_->get_options().identity->get_certificate_der())
     log_->add_withdrawal(now, {announcer_id_, claim_.sequence_number}, std::nullopt);
@@ -53,6 +53,22 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
                                      kMaxClaimInterval))
     return;
   send_claim(now, neighbors[claim_.sequence_number % neighbors.size()]);
+}
+
+std::optional<LoadReport> Announcer::make_load_report(TimePoint now) {
+  const PortLoad load = router_->get_port_load();
+  const PortLoad& reported = load_report_.load;
+  const bool has_changed =
+      load.accepts_remote_clients != reported.accepts_remote_clients ||
+      !is_within_load_tolerance(to_seconds(reported.backlog_time), to_seconds(load.backlog_time));
+  // A router without a report counts as having room, so an idle network sends none.
+  const bool needs_renewal =
+      (load.is_full() || !load.accepts_remote_clients) &&
+      (now >= load_report_time_ + (kLoadReportLifetime / 3) || load_report_.announcer_id != announcer_id_);
+  if (!is_announced() || (!has_changed && !needs_renewal)) return std::nullopt;
+  load_report_time_ = now;
+  load_report_ = {announcer_id_, load_report_.sequence_number + 1, load};
+  return load_report_;
 }
 
 void Announcer::send_claim(TimePoint now, FaceId face_id) {

@@ -1,7 +1,7 @@
-// Keeps a router's own announcement in the network while it serves, and reports when it is busy.
+// Keeps a router's own announcement in the network while it serves, and reports its load.
 #pragma once
 
-#include "discovery/announcement_log.hpp"
+#include "discovery/load_log.hpp"
 #include "discovery/router_discovery.hpp"
 #include "face/face_table.hpp"
 
@@ -16,6 +16,9 @@ class Announcer {
 
   /// `neighbors` are the faces to the routers and origins that respond.
   void update_announcement(TimePoint now, std::span<const FaceId> neighbors);
+
+  /// Returns a report if the load has changed, or if the last report is about to expire.
+  std::optional<LoadReport> make_load_report(TimePoint now);
   void handle_challenge(const AddressChallenge& challenge);
 
   /// Returns whether a neighbor has confirmed the public address, and nobody has withdrawn it.
@@ -26,7 +29,7 @@ class Announcer {
 
   FaceTable* faces_;
   AnnouncementLog* log_;
-  const LoadMeter* load_meter_;
+  const RouterDiscovery* router_;
   AddressClaim claim_;
   AnnouncerId announcer_id_{};
   std::optional<FaceId> validator_face_id_;
@@ -34,6 +37,8 @@ class Announcer {
   int remaining_proof_count_ = 0;
   TimePoint claim_time_ = TimePoint::min();
   TimePoint busy_report_time_;
+  LoadReport load_report_;
+  TimePoint load_report_time_;
 };
 
 }  // namespace rankcast

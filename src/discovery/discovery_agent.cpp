@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxFloodBacklogBytes = 16'384;
 constexpr Duration kFloodRetryInterval = 10ms;
 constexpr Duration kAnnouncementCheckInterval = 250ms;
+constexpr Duration kLoadUpdateInterval = 100ms;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router)
     : faces_(&faces),
       router_(router),
       log_(router != nullptr ? &router->referral_table : nullptr),
+      load_log_(log_, router != nullptr ? &router->referral_table : nullptr),
       validator_(faces, log_) {
   if (router != nullptr && router->options.public_address) announcer_.emplace(faces, log_, *router);
   faces.add_listener(*this);
@@ -34,15 +36,36 @@ TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
   if (announcer_ && now >= announcement_time_) {
     announcement_time_ = now + kAnnouncementCheckInterval;
     announcer_->update_announcement(now, list_responding_neighbors());
+    if (const auto report = announcer_->make_load_report(now))
+      load_log_.add_report(now, *report, std::nullopt);
   }
   if (std::exchange(flooded_version_, log_.get_version()) != log_.get_version() || now >= flood_time_) {
     flood_time_ = kNoDeadline;
     for (const FaceId face_id : list_responding_neighbors()) {
-      if (!send_changes(now, face_id, sent_versions_.at(face_id))) flood_time_ = now + kFloodRetryInterval;
+      if (!send_changes(now, face_id, sent_versions_.at(face_id).announcements))
+        flood_time_ = now + kFloodRetryInterval;
     }
   }
-  return std::min(
-      {announcement_time_, flood_time_, validator_.poll(now, sink), log_.remove_expired_entries(now)});
+  return std::min({announcement_time_, flood_time_, validator_.poll(now, sink),
+                   log_.remove_expired_entries(now), load_log_.remove_expired_entries(now),
+                   send_load_updates(now)});
+}
+
+TimePoint DiscoveryAgent::send_load_updates(TimePoint now) {
+  if (flooded_load_version_ == load_log_.get_version()) return kNoDeadline;
+  if (now < load_update_time_) return load_update_time_;
+  load_update_time_ = now + kLoadUpdateInterval;
+  flooded_load_version_ = load_log_.get_version();
+  for (const FaceId face_id : list_responding_neighbors()) {
+    SentVersions& sent = sent_versions_.at(face_id);
+    // The backlog also shows that the neighbor may lack announcements, without which it ignores a report.
+    if (faces_->get_message_backlog(face_id) <= kMaxFloodBacklogBytes) {
+      const LoadUpdate update = load_log_.make_update(face_id, sent.loads);
+      if (!update.reports.empty()) send_message(face_id, update);
+    }
+    flooded_load_version_ = std::min(flooded_load_version_, sent.loads);
+  }
+  return load_update_time_;
 }
 
 bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version) {
@@ -63,7 +86,7 @@ bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_
 void DiscoveryAgent::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   const bool is_daemon = face.remote_role == Role::kRouter || face.remote_role == Role::kOrigin;
-  if (is_daemon && face.remote_node_id != faces_->get_options().node_id) sent_versions_[face_id] = 0;
+  if (is_daemon && face.remote_node_id != faces_->get_options().node_id) sent_versions_[face_id] = {};
   handle_face_liveness(now, face_id, FaceState::kUp);
 }
 
@@ -74,7 +97,7 @@ void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
 // With its previous root, the neighbor may have dropped announcements that it could not verify.
 void DiscoveryAgent::handle_certificate_change(FaceId face_id) {
   if (!sent_versions_.contains(face_id)) return;
-  sent_versions_[face_id] = 0;
+  sent_versions_[face_id].announcements = 0;
   flood_time_ = TimePoint::min();
 }
 
@@ -82,6 +105,7 @@ void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceSta
   if (!sent_versions_.contains(face_id)) return;
   if (state == FaceState::kSilent) validator_.handle_face_loss(now, face_id);
   flood_time_ = now;
+  flooded_load_version_ = 0;
   if (announcer_) announcement_time_ = now;
 }
 
@@ -108,6 +132,8 @@ void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChanne
     validator_.handle_proof(now, face_id, *proof);
   } else if (const auto* report = std::get_if<BusyReport>(&*message)) {
     handle_busy_report(now, face_id, *report);
+  } else if (const auto* update = std::get_if<LoadUpdate>(&*message)) {
+    for (const LoadReport& load_report : update->reports) load_log_.add_report(now, load_report, face_id);
   }
 }
 
@@ -149,6 +175,13 @@ void DiscoveryAgent::collect_metrics(MetricList& metrics) const {
                     log_.count_announced_routers());
   metrics.add_gauge("rankcast_router_load", "0 if normal, 1 near the CPU or egress limit, 2 while draining.",
                     static_cast<uint64_t>(router_->load_meter.get_load()));
+  const PortStatus port = router_->load_meter.get_port_status();
+  metrics.add_gauge("rankcast_backlog_bytes",
+                    "Content bytes that the running fetches still need from this router.",
+                    port.backlog_bytes);
+  metrics.add_gauge("rankcast_backlog_seconds",
+                    "The time in which the router sends its backlog at the present rate.",
+                    estimate_backlog_seconds(port));
   metrics.add_drop_counter("announcement", log_.get_drop_count());
 }
 

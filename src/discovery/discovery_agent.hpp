@@ -1,4 +1,5 @@
-// Exchanges the announcements of routers with the neighbors. Each router and origin has one, on worker 0.
+// Exchanges the announcements and load reports of routers with the neighbors. Each router and origin has one,
+// on worker 0.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -24,6 +25,12 @@ class DiscoveryAgent final : private FaceListener {
   void collect_metrics(MetricList& metrics) const;
 
  private:
+  /// The versions of the two logs that a neighbor has been sent.
+  struct SentVersions {
+    uint64_t announcements = 0;
+    uint64_t loads = 0;
+  };
+
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_certificate_change(FaceId face_id) override;
@@ -36,13 +43,19 @@ class DiscoveryAgent final : private FaceListener {
   /// Returns whether the neighbor has been sent the whole log.
   bool send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version);
 
+  /// Returns when to call it again.
+  TimePoint send_load_updates(TimePoint now);
+
   FaceTable* faces_;
   RouterDiscovery* router_;
   AnnouncementLog log_;
+  LoadLog load_log_;
   AddressValidator validator_;
   std::optional<Announcer> announcer_;
-  std::map<FaceId, uint64_t> sent_versions_;  ///< Of the log, for each face to a router or an origin.
+  std::map<FaceId, SentVersions> sent_versions_;  ///< For each face to a router or an origin.
   uint64_t flooded_version_ = 0;
+  uint64_t flooded_load_version_ = 0;
+  TimePoint load_update_time_;  ///< The earliest time of the next one.
   size_t trust_revision_ = 0;
   TimePoint flood_time_ = kNoDeadline;
   TimePoint announcement_time_ = kNoDeadline;

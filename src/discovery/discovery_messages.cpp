@@ -7,14 +7,16 @@
 namespace rankcast {
 namespace {
 
+void write_referred_router(ByteWriter& writer, const ReferredRouter& router) {
+  write_socket_address(writer, router.address);
+  write_flag(writer, router.is_remote);
+}
+
 void write_fields(ByteWriter& writer, const Referral& referral) {
   write_enumerator(writer, referral.load);
   write_flag(writer, referral.is_remote);
   write_flag(writer, referral.is_redirect);
-  write_list(writer, referral.routers, [](ByteWriter& output, const ReferredRouter& router) {
-    write_socket_address(output, router.address);
-    write_flag(output, router.is_remote);
-  });
+  write_list(writer, referral.routers, write_referred_router);
 }
 
 void write_fields(ByteWriter& writer, const AddressClaim& claim) { write_claim(writer, claim); }
@@ -42,6 +44,32 @@ void write_fields(ByteWriter& writer, const RouterDrainStatus& status) {
   writer.write_varint(status.client_count);
 }
 
+void write_fields(ByteWriter& writer, const LoadUpdate& update) {
+  write_list(writer, update.reports, [](ByteWriter& output, const LoadReport& report) {
+    output.write_integer(static_cast<uint64_t>(report.announcer_id));
+    output.write_varint(report.sequence_number);
+    output.write_varint(
+        std::chrono::ceil<std::chrono::milliseconds>(std::min(report.load.backlog_time, kMaxBacklogTime)) /
+        1ms);
+    output.write_varint(report.load.capacity_bps);
+    write_flag(output, report.load.accepts_remote_clients);
+  });
+}
+
+void write_fields(ByteWriter& writer, const LoadNotice& notice) {
+  write_enumerator(writer, notice.overload);
+  write_optional(writer, notice.rate_limit_pps,
+                 [](ByteWriter& output, uint32_t rate_pps) { output.write_varint(rate_pps); });
+  write_optional(writer, notice.offer, write_referred_router);
+}
+
+LoadReport read_load_report(ByteReader& reader) {
+  return {AnnouncerId{reader.read_integer<uint64_t>()},
+          reader.read_varint(),
+          {std::chrono::milliseconds(reader.read_varint<uint32_t>(kMaxBacklogTime / 1ms)),
+           reader.read_varint(), read_flag(reader)}};
+}
+
 ReferredRouter read_referred_router(ByteReader& reader) {
   return {read_socket_address(reader), read_flag(reader)};
 }
@@ -66,6 +94,13 @@ std::optional<DiscoveryMessage> read_discovery_message(ByteReader& reader) {
       return RouterDrainRequest{read_flag(reader)};
     case 7:
       return RouterDrainStatus{reader.read_varint()};
+    case 8:
+      return LoadUpdate{read_list(reader, kMaxLoadReportsPerUpdate, read_load_report)};
+    case 9:
+      return LoadNotice{
+          reader.read_enum(Overload::kConfirmed),
+          read_optional(reader, [](ByteReader& input) { return input.read_varint<uint32_t>(); }),
+          read_optional(reader, read_referred_router)};
     default:
       return std::nullopt;
   }

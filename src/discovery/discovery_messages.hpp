@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "discovery/announcement.hpp"
-#include "discovery/referral.hpp"
+#include "discovery/port_load.hpp"
 
 namespace rankcast {
 
@@ -24,6 +24,24 @@ struct BusyReport {
   AnnouncerId announcer_id{};
 
   bool operator==(const BusyReport&) const = default;
+};
+
+struct LoadReport {
+  AnnouncerId announcer_id{};
+  uint64_t sequence_number = 0;
+  PortLoad load;  ///< Encoding rounds its time up to milliseconds.
+
+  bool operator==(const LoadReport&) const = default;
+};
+
+/// With the interval between two updates, this bounds the traffic of a link to about 20 kB/s.
+inline constexpr size_t kMaxLoadReportsPerUpdate = 100;
+
+/// Routers and origins pass each new report on to all their neighbors.
+struct LoadUpdate {
+  std::vector<LoadReport> reports;
+
+  bool operator==(const LoadUpdate&) const = default;
 };
 
 /// Returns the nonce of an AddressChallenge to its sender.
@@ -47,8 +65,9 @@ struct RouterDrainStatus {
 };
 
 /// The index of an alternative is its type on the wire.
-using DiscoveryMessage = std::variant<Referral, AddressClaim, AddressProof, Announcement, Withdrawal,
-                                      BusyReport, RouterDrainRequest, RouterDrainStatus>;
+using DiscoveryMessage =
+    std::variant<Referral, AddressClaim, AddressProof, Announcement, Withdrawal, BusyReport,
+                 RouterDrainRequest, RouterDrainStatus, LoadUpdate, LoadNotice>;
 
 Bytes encode_discovery_message(const DiscoveryMessage& message);
 

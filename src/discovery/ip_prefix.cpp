@@ -50,6 +50,15 @@ std::string IpPrefix::to_string() const {
                      length - (address.is_ipv4() ? kIpv4MappedPrefixLength : 0));
 }
 
+int find_longest_match(const std::vector<IpPrefix>& prefixes, const IpAddress& address) {
+  int length = -1;
+  for (const IpPrefix& prefix : prefixes) {
+    if (prefix.address.is_ipv4() == address.is_ipv4() && prefix.contains_address(address))
+      length = std::max<int>(length, prefix.length);
+  }
+  return length;
+}
+
 bool is_referable_address(const SocketAddress& target, const IpAddress& referrer) {
   const AddressScope scope = get_address_scope(target.ip);
   const AddressScope referrer_scope = get_address_scope(referrer);

@@ -1,6 +1,8 @@
 // Ranges of IP addresses.
 #pragma once
 
+#include <vector>
+
 #include "base/address.hpp"
 
 namespace rankcast {
@@ -26,6 +28,9 @@ struct IpPrefix {
   [[nodiscard]] std::string to_string() const;
   auto operator<=>(const IpPrefix&) const = default;
 };
+
+/// Returns the length of the longest of `prefixes` that contains `address`, or -1.
+int find_longest_match(const std::vector<IpPrefix>& prefixes, const IpAddress& address);
 
 /// Returns whether a client may follow a referral from `referrer` to `target`. A router cannot name an
 /// address of the client's own host or private network unless it has such an address itself.

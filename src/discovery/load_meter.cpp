@@ -1,5 +1,6 @@
 #include "discovery/load_meter.hpp"
 
+#include <climits>
 #include <cmath>
 
 namespace rankcast {
@@ -9,7 +10,17 @@ namespace {
 constexpr double kBusyUtilization = 0.9;
 constexpr double kNormalUtilization = 0.8;
 
+Duration compute_send_time(uint64_t size_bytes, double rate_bps) {
+  if (rate_bps <= 0) return 0s;
+  return from_seconds(
+      std::min(CHAR_BIT * static_cast<double>(size_bytes) / rate_bps, to_seconds(kMaxBacklogTime)));
+}
+
 }  // namespace
+
+uint64_t estimate_backlog_seconds(const PortStatus& port) {
+  return std::chrono::ceil<std::chrono::seconds>(compute_send_time(port.backlog_bytes, port.rate_bps)) / 1s;
+}
 
 void LoadMeter::set_worker_load(size_t worker_index, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
@@ -29,6 +40,49 @@ void LoadMeter::set_worker_load(size_t worker_index, const WorkerLoad& load) {
 RouterUtilization LoadMeter::get_utilization() const {
   const std::scoped_lock lock(mutex_);
   return utilization_;
+}
+
+void LoadMeter::set_remote_load(size_t worker_index, const RemoteLoad& load) {
+  const std::scoped_lock lock(mutex_);
+  remote_loads_.at(worker_index) = load;
+}
+
+RemoteLoad LoadMeter::get_remote_load() const {
+  const std::scoped_lock lock(mutex_);
+  RemoteLoad total;
+  for (const RemoteLoad& load : remote_loads_) {
+    total.client_count += load.client_count;
+    total.egress_bps += load.egress_bps;
+  }
+  return total;
+}
+
+void LoadMeter::update_overload(TimePoint now) {
+  const PortStatus port = get_port_status();
+  const std::scoped_lock lock(mutex_);
+  overload_detector_.add_sample(now, port);
+}
+
+bool LoadMeter::add_move() {
+  const std::scoped_lock lock(mutex_);
+  overload_detector_.add_move();
+  return overload_detector_.is_rate_held();
+}
+
+Overload LoadMeter::get_overload() const {
+  const std::scoped_lock lock(mutex_);
+  return overload_detector_.get_overload();
+}
+
+PortLoad LoadMeter::get_port_load(std::optional<double> overflow_limit_bps) const {
+  const uint64_t backlog_bytes = get_port_status().backlog_bytes;
+  const double remote_egress_bps = get_remote_load().egress_bps;
+  const std::scoped_lock lock(mutex_);
+  const double capacity_bps = overload_detector_.get_capacity_bps();
+  return {
+      !is_overloaded(overload_detector_.get_overload()) ? 0s : compute_send_time(backlog_bytes, capacity_bps),
+      static_cast<uint64_t>(capacity_bps),
+      remote_egress_bps < kNormalUtilization * overflow_limit_bps.value_or(INFINITY)};
 }
 
 RouterLoad LoadMeter::get_load() const {

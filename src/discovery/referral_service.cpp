@@ -14,16 +14,6 @@ constexpr size_t kRemoteRouterCount = 2;
 constexpr size_t kRedirectRouterCount = 2;
 constexpr Duration kLoadSampleInterval = 250ms;
 
-/// Returns -1 if no prefix contains `address`.
-int find_longest_match(const std::vector<IpPrefix>& prefixes, const IpAddress& address) {
-  int length = -1;
-  for (const IpPrefix& prefix : prefixes) {
-    if (prefix.address.is_ipv4() == address.is_ipv4() && prefix.contains_address(address))
-      length = std::max<int>(length, prefix.length);
-  }
-  return length;
-}
-
 }  // namespace
 
 Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& client_ip, Random& random) {
@@ -34,8 +24,9 @@ Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& 
   if (samples.empty()) return referral;
   const auto is_self = [&](const RouterSample& sample) { return sample.address == options.public_address; };
   std::ranges::stable_sort(samples, {}, [&](const RouterSample& sample) {
-    return std::pair(-sample.prefix_length,
-                     is_self(sample) ? referral.load != RouterLoad::kNormal : sample.is_busy);
+    return std::pair(
+        -sample.prefix_length,
+        sample.load.is_full() || (is_self(sample) ? referral.load != RouterLoad::kNormal : sample.is_busy));
   });
   const RouterSample first = samples.front();
   const int own_length = find_longest_match(options.client_prefixes, client_ip);
@@ -44,9 +35,7 @@ Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& 
     if (!is_self(sample)) referral.routers.push_back({sample.address, sample.prefix_length < near_length});
   }
 
-  // A router without discovery settings was chosen deliberately, such as a cache in the client's own network.
-  referral.is_remote =
-      own_length < near_length && (options.public_address || !options.client_prefixes.empty());
+  referral.is_remote = own_length < near_length && options.has_settings();
   // The routers of one prefix get equal shares of its clients, whichever of them the clients start with.
   const bool shares_clients =
       (own_length >= 0 && options.public_address) || referral.load == RouterLoad::kBusy;
@@ -68,6 +57,7 @@ TimePoint ReferralService::poll(TimePoint now) {
   if (now < next_sample_time_) return next_sample_time_;
   next_sample_time_ = now + kLoadSampleInterval;
   router_->load_meter.set_worker_load(faces_->get_options().worker_index, measure_load(now));
+  if (faces_->get_options().worker_index == 0) router_->load_meter.update_overload(now);
   const bool is_draining = router_->load_meter.get_load() == RouterLoad::kDraining;
   if (std::exchange(was_draining_, is_draining) != is_draining) {
     for (const auto& [face_id, sent_bytes] : client_sent_bytes_)
@@ -80,8 +70,7 @@ TimePoint ReferralService::poll(TimePoint now) {
 WorkerLoad ReferralService::measure_load(TimePoint now) {
   uint64_t egress_bytes = 0;
   for (auto& [face_id, sent_bytes] : client_sent_bytes_) {
-    const FaceInfo& face = *faces_->find_face(face_id);
-    const uint64_t total_bytes = face.bytes_sent + (face.packets_sent * get_ip_header_bytes(face.path));
+    const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
     egress_bytes += total_bytes - std::exchange(sent_bytes, total_bytes);
   }
   const auto& get_cpu_time = router_->options.get_thread_cpu_time;

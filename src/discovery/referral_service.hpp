@@ -8,6 +8,10 @@ namespace rankcast {
 
 Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& client_ip, Random& random);
 
+inline uint64_t count_sent_ip_bytes(const FaceInfo& face) {
+  return face.bytes_sent + (face.packets_sent * get_ip_header_bytes(face.path));
+}
+
 class ReferralService final : private FaceListener {
  public:
   /// Registers itself with `faces`.

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 #include <map>
 #include <mutex>
 
 #include "base/random.hpp"
 #include "discovery/announcement.hpp"
+#include "discovery/port_load.hpp"
 
 namespace rankcast {
 
@@ -39,6 +41,8 @@ struct RouterSample {
   SocketAddress address;
   int prefix_length = -1;  ///< Of the prefix by which the router was found, or -1.
   bool is_busy = false;
+  PortLoad load;
+  TimePoint full_end_time = TimePoint::min();  ///< When its port was last reported to be no longer full.
 };
 
 class ReferralTable {
@@ -46,6 +50,8 @@ class ReferralTable {
   void add_router(const AnnouncementPointer& announcement);
   void remove_router(const AnnouncementPointer& announcement);
   void mark_busy(const AnnouncementPointer& announcement, TimePoint end_time);
+  void set_port_load(const AnnouncementPointer& announcement, TimePoint now, const PortLoad& load,
+                     TimePoint expiry_time);
 
   /// Returns a random sample of at most `near_count` routers with the longest prefix of `client_ip`, followed
   /// by at most `other_count` of the next nearest. If no prefix matches, all routers are equally near.
@@ -53,12 +59,30 @@ class ReferralTable {
                                                          size_t near_count, size_t other_count,
                                                          Random& random);
 
+  /// Returns a random sample of at most `group_size` routers for each prefix of `client_ip`, the longest
+  /// first, and then one of all routers. No router appears twice.
+  [[nodiscard]] std::vector<RouterSample> sample_router_groups(TimePoint now, const IpAddress& client_ip,
+                                                               size_t group_size, Random& random);
+
  private:
+  struct RouterState {
+    TimePoint busy_end_time;
+    PortLoad load;
+    TimePoint load_expiry_time;
+    TimePoint full_end_time = TimePoint::min();
+  };
+
+  /// `get_max_count` receives the number of samples before each group, and returns the most after it.
+  std::vector<RouterSample> draw_routers(TimePoint now, const IpAddress& client_ip, Random& random,
+                                         const std::function<size_t(size_t)>& get_max_count);
+  [[nodiscard]] RouterSample make_sample(TimePoint now, const AnnouncementPointer& announcement,
+                                         int prefix_length) const;
+
   std::mutex mutex_;
   std::map<IpPrefix, std::vector<AnnouncementPointer>> prefix_routers_;
   std::bitset<kMaxIpPrefixLength + 1> prefix_lengths_;              ///< Those that were ever announced.
   std::array<std::vector<AnnouncementPointer>, 2> family_routers_;  ///< With an IPv6 and an IPv4 address.
-  std::map<AnnouncementPointer, TimePoint> busy_end_times_;
+  std::map<AnnouncementPointer, RouterState> states_;
 };
 
 }  // namespace rankcast

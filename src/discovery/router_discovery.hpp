@@ -14,12 +14,21 @@ struct DiscoveryOptions {
 
   /// Returns the CPU time of the calling thread. Without it, only the egress limit makes the router busy.
   std::function<Duration()> get_thread_cpu_time;
+
+  std::optional<double> overflow_limit_bps;  ///< Caps the IP traffic to remote clients.
+
+  /// A router without settings was chosen deliberately, such as a cache in the client's own network.
+  [[nodiscard]] bool has_settings() const { return public_address || !client_prefixes.empty(); }
 };
 
 struct RouterDiscovery {
   DiscoveryOptions options;
   LoadMeter load_meter;
   ReferralTable referral_table;
+
+  [[nodiscard]] PortLoad get_port_load() const {
+    return load_meter.get_port_load(options.overflow_limit_bps);
+  }
 };
 
 }  // namespace rankcast

@@ -22,6 +22,7 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
       faces_(face_options),
       service_agent_(faces_, port_scheduler),
       referral_service_(faces_, discovery),
+      overflow_service_(faces_, discovery),
       interest_pacer_(faces_, store.get_budget().get_capacity_bytes() / face_options.worker_count,
                       [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
   faces_.set_interest_handler(*this);
@@ -59,7 +60,7 @@ TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
   return std::min({deadline, interest_pacer_.get_deadline(), get_silence_check_time(),
-                   service_agent_.poll(now), referral_service_.poll(now),
+                   service_agent_.poll(now), referral_service_.poll(now), overflow_service_.poll(now),
                    discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
                    faces_.poll(now, sink)});
 }
@@ -73,6 +74,7 @@ void ServingWorker::collect_metrics(MetricList& metrics) const {
   metrics.add_drop_counter("silent_requester", silence_drop_count_);
   faces_.collect_metrics(metrics);
   sampler_.collect_metrics(metrics);
+  overflow_service_.collect_metrics(metrics);
   if (discovery_agent_) discovery_agent_->collect_metrics(metrics);
   if (directory_service_) directory_service_->collect_metrics(metrics);
   if (forwarder_ != nullptr) forwarder_->collect_metrics(metrics);

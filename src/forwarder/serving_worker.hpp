@@ -3,6 +3,7 @@
 #pragma once
 
 #include "discovery/discovery_agent.hpp"
+#include "discovery/overflow_service.hpp"
 #include "discovery/referral_service.hpp"
 #include "forwarder/interest_pacer.hpp"
 #include "forwarder/pin_limiter.hpp"
@@ -81,6 +82,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   FaceTable faces_;
   ServiceAgent service_agent_;
   ReferralService referral_service_;
+  OverflowService overflow_service_;
   std::unique_ptr<DiscoveryAgent> discovery_agent_;    ///< Only on worker 0.
   std::optional<DirectoryService> directory_service_;  ///< On worker 0, the routing agent has its own.
   std::map<std::pair<FaceId, RequestId>, uint64_t> waiting_serial_numbers_;

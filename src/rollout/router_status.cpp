@@ -10,6 +10,11 @@ constexpr uint8_t kMaxPercent = 100;
 constexpr uint64_t kVersionField = 1;
 constexpr size_t kMaxVersionBytes = 32;
 
+/// The types of the extension fields that are one number.
+constexpr std::array kNumberExtensions{std::pair(2U, &RouterStatus::backlog_bytes),
+                                       std::pair(3U, &RouterStatus::backlog_seconds),
+                                       std::pair(4U, &RouterStatus::waiting_count)};
+
 FetchSpeeds read_fetch_speeds(ByteReader& reader) {
   return {SpeedHistogram::read_fields(reader), SpeedHistogram::read_fields(reader)};
 }
@@ -50,6 +55,9 @@ Bytes encode_router_status(const RouterStatus& status) {
   writer.write_sized_bytes(status.prefetch_progress);
   writer.write_varint(kVersionField);
   writer.write_sized_bytes(as_byte_span(status.version));
+  for (const auto& [type, field] : kNumberExtensions) {
+    if (status.*field != 0) write_varint_extension(writer, type, status.*field);
+  }
   return bytes;
 }
 
@@ -72,6 +80,9 @@ std::optional<RouterStatus> parse_router_status(ByteSpan bytes) {
   status.prefetch_progress.assign(progress.begin(), progress.end());
   read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
     if (type == kVersionField) status.version = read_version(field_reader);
+    for (const auto& [known_type, field] : kNumberExtensions) {
+      if (type == known_type) status.*field = field_reader.read_varint();
+    }
   });
   return reader.accept_if_complete(std::move(status));
 }

@@ -31,6 +31,9 @@ struct RouterStatus {
   uint8_t cpu_percent = 0;      ///< Of the busiest worker.
   uint8_t starved_percent = 0;  ///< Of the faces with open Interests: all of them wait for a miss.
   bool is_draining = false;
+  uint64_t backlog_bytes = 0;    ///< What the router has yet to send for the running fetches.
+  uint64_t backlog_seconds = 0;  ///< In which it sends that at the present rate. 0 if it sends nothing.
+  uint64_t waiting_count = 0;    ///< Consoles that wait for their turn.
 
   Bytes prefetch_progress;  ///< Empty, or a result of encode_prefetch_progress().
   std::string version;      ///< Empty before release 0.5.0.

@@ -1,7 +1,7 @@
 // Announcements, and the referrals that follow from them.
 #include <gmock/gmock.h>
 
-#include "discovery/announcement_log.hpp"
+#include "discovery/load_log.hpp"
 #include "discovery/referral_service.hpp"
 
 namespace rankcast {
@@ -39,7 +39,7 @@ class ReferralTest : public testing::Test {
 
   TimePoint now{1000s};
   IdentityPointer validator = make_identity(99);
-  RouterDiscovery router{{.public_address = make_address(99)}, {2, 1e9}};
+  RouterDiscovery router{{.public_address = make_address(99)}, {2, 1e9, [] { return PortStatus{}; }}};
   AnnouncementLog log{&router.referral_table};
   Random random{1};
 };
@@ -120,12 +120,57 @@ TEST_F(ReferralTest, ReportsTheEgressAndCpuLimitsWithHysteresis) {
   }
 }
 
+TEST_F(ReferralTest, FullRouterComesLastUntilItsReportIsReplacedOrExpires) {
+  const AnnouncerId announcer_id = add_announcement(make_announcement(1, 24));
+  add_announcement(make_announcement(2, 24));
+  const auto count_first_positions = [&] {
+    int count = 0;
+    for (int index = 0; index < 40; ++index)
+      count += refer_client().routers.front().address == make_address(1) ? 1 : 0;
+    return count;
+  };
+  LoadLog loads(log, &router.referral_table);
+  loads.add_report(now, {announcer_id, 2, {60s}}, std::nullopt);
+  loads.add_report(now, {announcer_id, 1, {}}, std::nullopt);
+  EXPECT_EQ(count_first_positions(), 0);
+  loads.add_report(now, {announcer_id, 3, {}}, std::nullopt);
+  EXPECT_GT(count_first_positions(), 0);
+  loads.add_report(now, {announcer_id, UINT64_MAX, {60s}}, std::nullopt);
+  now += kLoadReportLifetime;
+  EXPECT_EQ(loads.remove_expired_entries(now), kNoDeadline);
+  EXPECT_GT(count_first_positions(), 0);
+  loads.add_report(now, {announcer_id, 4, {60s}}, std::nullopt);
+  EXPECT_EQ(count_first_positions(), 0);
+}
+
+TEST_F(ReferralTest, LoadUpdatesAreBoundedAndHaveOnlyTheNewestReportOfEachAnnouncedRouter) {
+  constexpr FaceId kSourceFaceId{1};
+  constexpr uint8_t kRouterCount = kMaxLoadReportsPerUpdate + 20;
+  LoadLog loads(log, nullptr);
+  loads.add_report(now, {AnnouncerId{1}, 1, {60s}}, kSourceFaceId);
+  for (uint8_t number = 0; number < kRouterCount; ++number) {
+    const AnnouncerId announcer_id = add_announcement(make_announcement(number, 24));
+    for (const uint64_t sequence_number : {1, 2})
+      loads.add_report(now, {announcer_id, sequence_number, {60s}}, kSourceFaceId);
+  }
+  uint64_t sent_version = 0;
+  for (const size_t expected_count : {kMaxLoadReportsPerUpdate, size_t{20}, size_t{0}}) {
+    const LoadUpdate update = loads.make_update(FaceId{2}, sent_version);
+    EXPECT_EQ(update.reports.size(), expected_count);
+    EXPECT_THAT(update.reports, testing::Each(testing::Field(&LoadReport::sequence_number, 2)));
+  }
+  sent_version = 0;
+  EXPECT_THAT(loads.make_update(kSourceFaceId, sent_version).reports, IsEmpty());
+}
+
 TEST_F(ReferralTest, MessagesRoundTripAndRejectTruncation) {
   const Announcement announcement = make_announcement(1, 24);
   add_announcement(announcement);
   for (const DiscoveryMessage& message : std::vector<DiscoveryMessage>{
            refer_client(), announcement.claim, AddressProof{7}, announcement, Withdrawal{AnnouncerId{3}, 4},
-           BusyReport{AnnouncerId{5}}, RouterDrainRequest{}, RouterDrainStatus{6}}) {
+           BusyReport{AnnouncerId{5}}, RouterDrainRequest{}, RouterDrainStatus{6},
+           LoadUpdate{{{AnnouncerId{7}, 8, {9s, 10, false}}}},
+           LoadNotice{Overload::kSuspected, 11, ReferredRouter{make_address(12), true}}}) {
     Bytes bytes = encode_discovery_message(message);
     EXPECT_EQ(parse_discovery_message(MessageChannel::kDiscovery, bytes), message);
     bytes.pop_back();

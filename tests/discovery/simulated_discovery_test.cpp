@@ -109,13 +109,17 @@ SEEDED_TEST(SimulatedDiscoveryTest, UsesRemoteRoutersOnlyWhileTheRegionIsDown) {
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0.1), testing::Lt(0.4)));
 }
 
-SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionDoNotFetchFromTheBootstrapRouters) {
+SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionUseTheBootstrapRoutersOnlyAfterAnOffer) {
   // The bootstrap routers are the only ones that run in the first region.
   const std::string faults = R"(action = "crash", indices = [2], at_s = 0},
     {group = "edge", action = "set_rate", regions = [1], egress = true, rate_multiplier = 0.15, at_s = 0)";
-  const SimulatedRun run = simulate_discovery(make_scenario_text(16, 10, faults));
+  const std::string text = make_scenario_text(16, 10, faults);
+  // Routers that share their ports equally make no offers.
+  const SimulatedRun run = simulate_discovery(text + "[run]\nservice = 'equal'\n");
   ASSERT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
+  EXPECT_LT(simulate_discovery(text).get_metric("completion_time_s", Statistic::kMean),
+            0.8 * run.get_metric("completion_time_s", Statistic::kMean));
 }
 
 SEEDED_TEST(SimulatedDiscoveryTest, RecoveredRouterCarriesItsShareWithinTenSecondsAndKeepsIt) {

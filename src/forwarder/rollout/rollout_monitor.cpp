@@ -104,6 +104,10 @@ void RolloutMonitor::measure_limit(TimePoint now, RouterStatus& status) const {
   status.cpu_percent = to_percent(utilization.cpu_fraction);
   status.starved_percent = to_percent(starved_fraction);
   status.is_draining = load_meter_->get_load() == RouterLoad::kDraining;
+  const PortStatus port = load_meter_->get_port_status();
+  status.backlog_bytes = port.backlog_bytes;
+  status.backlog_seconds = estimate_backlog_seconds(port);
+  status.waiting_count = port.waiting_count;
   if (utilization.is_busy) {
     status.limit =
         utilization.cpu_fraction >= utilization.egress_fraction ? RouterLimit::kCpu : RouterLimit::kEgress;
@@ -114,6 +118,8 @@ void RolloutMonitor::measure_limit(TimePoint now, RouterStatus& status) const {
                             status.cached_bytes == status.size_bytes &&
                             status.size_bytes > store_->get_budget().get_capacity_bytes();
     status.limit = is_cache_too_small || reads_disk ? RouterLimit::kCache : RouterLimit::kUplink;
+  } else if (load_meter_->get_overload() == Overload::kConfirmed) {
+    status.limit = RouterLimit::kEgress;
   }
 }
 

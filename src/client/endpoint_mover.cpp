@@ -1,0 +1,167 @@
+#include "client/endpoint_mover.hpp"
+
+#include "client/endpoint_race.hpp"
+
+namespace rankcast {
+namespace {
+
+/// The handshakes and the start-up of a new face take about this long, so a smaller gain is none.
+constexpr Duration kMoveDuration = 1s;
+
+/// After the handshakes, a candidate has this long to show its gain.
+constexpr Duration kMaxTrialDuration = 2s;
+
+/// A new face reaches this part of its link's rate within a few rounds, unless the link is shared.
+constexpr double kFullLinkFraction = 0.85;
+
+/// A path asks other routers about this often in one wait, which bounds its control traffic.
+constexpr int kQueryCountPerWait = 4;
+
+}  // namespace
+
+bool EndpointMover::is_waiting(const Endpoint& endpoint) const {
+  if (!endpoint.is_open()) return false;
+  const FaceInfo& face = table_->get_face(endpoint);
+  return face.state == FaceState::kUp && face.service.is_waiting();
+}
+
+TimePoint EndpointMover::get_start_time(const Endpoint& endpoint) const {
+  return endpoint.is_draining() ? kNoDeadline : table_->get_face(endpoint).service.start_time;
+}
+
+bool EndpointMover::accepts_offer(TimePoint now, const Endpoint& sender, double remaining_time_s) {
+  const Round& round = meter_->get_last_round();
+  if (is_waiting(sender)) return get_start_time(sender) > now + kMoveDuration;
+  if (round.goodput_pps == 0 || round.goodput_pps >= kFullLinkFraction * round.capacity_pps) return false;
+  // If each client of a full port moves with this probability, the others just fill their links.
+  const double unused_fraction = 1 - (round.goodput_pps / round.capacity_pps);
+  return unused_fraction * remaining_time_s > to_seconds(kMoveDuration) &&
+         random_->sample_uniform() < unused_fraction;
+}
+
+void EndpointMover::follow_offer(TimePoint now, const Endpoint& source, const Endpoint& target) {
+  start_move(now, source, target);
+  is_offered_ = true;
+}
+
+void EndpointMover::start_move(TimePoint now, const Endpoint& source, const Endpoint& target) {
+  is_offered_ = false;
+  source_path_ = source.network_path;
+  table_->set_state(now, target, EndpointState::kCandidate);
+}
+
+bool EndpointMover::update_move(TimePoint now, double rate_limit_pps) {
+  const Endpoint* candidate = table_->find_endpoint(EndpointState::kCandidate);
+  if (candidate != nullptr) update_candidate(now, *candidate, rate_limit_pps);
+  if (table_->find_endpoint(EndpointState::kCandidate) != nullptr) return true;
+  close_waiting_endpoints(now);
+  const std::list<Endpoint>& endpoints = table_->get_endpoints();
+  const auto waiting = std::ranges::find_if(endpoints, std::bind_front(&EndpointMover::is_waiting, this));
+  if (waiting == endpoints.end()) {
+    query_time_.reset();
+    if (candidate == nullptr) {
+      if (meter_->get_last_round().goodput_pps > 0) served_pps_ = meter_->get_recent_peak_pps();
+      return false;
+    }
+  } else {
+    query_other_router(now, *waiting);
+  }
+  meter_->start_round(now);
+  meter_->clear_trend();
+  return true;
+}
+
+std::optional<bool> EndpointMover::judge_candidate(TimePoint now, const Endpoint& source,
+                                                   const Endpoint& candidate) {
+  if (candidate.is_draining() || candidate.face.status.is_quarantined ||
+      candidate.face.rate_limit_pps < kMinFaceRatePps)
+    return false;
+  if (is_waiting(candidate))
+    return is_waiting(source) && get_start_time(candidate) + kMoveDuration < get_start_time(source);
+  const FaceInfo& face = table_->get_face(candidate);
+  const Duration age = now - candidate.open_time - (kConnectRoundTrips * face.min_rtt);
+  // An overloaded router serves a new face until it has decided on its turn, or if it shares its port
+  // equally.
+  const bool is_undecided = candidate.is_overloaded() && face.service.state == ServiceState::kUnordered;
+  if (is_undecided && age >= kMoveDuration / 2 && !is_offered_ && !source.is_draining()) return false;
+  // Only the goodput shows whether the bottleneck is the port, or a link that both endpoints use.
+  const Round& round = meter_->get_last_round();
+  // A new flow also takes several shares of such a link, so a router with room must fill the path's own link.
+  const bool has_gained = !is_offered_ || round.goodput_pps >= kFullLinkFraction * round.capacity_pps ||
+                          (candidate.is_overloaded() && (source.face.overload == Overload::kConfirmed ||
+                                                         round.sustained_pps >= kFallbackGain * served_pps_));
+  if (candidate.has_delivered() && (!is_undecided || age >= kMoveDuration / 2) && has_gained) return true;
+  return age >= (face.has_had_session() ? kMaxTrialDuration : kMoveDuration) ? std::optional(false)
+                                                                             : std::nullopt;
+}
+
+void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, double rate_limit_pps) {
+  if (meter_->finish_round(now, rate_limit_pps)) meter_->start_round(now);
+  const Endpoint* source = table_->find_endpoint(source_path_);
+  if (source == nullptr || !source->is_open()) {
+    table_->set_state(now, candidate, EndpointState::kActive);
+    return;
+  }
+  const std::optional<bool> is_better = judge_candidate(now, *source, candidate);
+  if (!is_better) return;
+  table_->set_state(now, *is_better ? *source : candidate, EndpointState::kClosed);
+  if (!*is_better) return;
+  table_->set_state(now, candidate, EndpointState::kActive);
+  if (candidate.get_tier() <= source->get_tier()) table_->set_home(candidate);
+}
+
+void EndpointMover::close_waiting_endpoints(TimePoint now) {
+  const std::vector<const Endpoint*> waiting =
+      table_->list_endpoints(std::bind_front(&EndpointMover::is_waiting, this));
+  if (waiting.empty()) return;
+  const bool is_served = std::ranges::any_of(table_->get_endpoints(), [&](const Endpoint& endpoint) {
+    return endpoint.state == EndpointState::kActive && !is_waiting(endpoint) &&
+           now < endpoint.progress_time + kPathIdleTime;
+  });
+  const Endpoint* earliest =
+      is_served ? nullptr : std::ranges::min(waiting, {}, [this](const Endpoint* endpoint) {
+        return get_start_time(*endpoint);
+      });
+  for (const Endpoint* endpoint : waiting) {
+    if (endpoint == earliest) continue;
+    table_->set_state(now, *endpoint, EndpointState::kClosed);
+    table_->delay_retry(*endpoint, now + add_jitter(2 * kEndpointDeliveryTimeout, *random_));
+  }
+  if (earliest == nullptr) return;
+  table_->set_state(now, *earliest, EndpointState::kActive);
+  // A probe, a handover or a race ends here. An endpoint that delivers replaces the waiting one.
+  for (const Endpoint* other : table_->list_endpoints(&Endpoint::is_open)) {
+    if (other == earliest) continue;
+    if (table_->find_endpoint(EndpointState::kCandidate) == nullptr &&
+        other->is_tcp() == earliest->is_tcp() && table_->get_face(*other).state != FaceState::kSilent) {
+      start_move(now, *earliest, *other);
+    } else {
+      table_->set_state(now, *other, EndpointState::kClosed);
+    }
+  }
+}
+
+void EndpointMover::query_other_router(TimePoint now, const Endpoint& current) {
+  const Duration wait = table_->get_face(current).service.start_time - now;
+  const TimePoint next_time =
+      now +
+      add_jitter(current.is_draining() ? kMoveDuration : std::max(kMoveDuration, wait / kQueryCountPerWait),
+                 *random_);
+  if (!query_time_) query_time_ = now + add_jitter(kMoveDuration, *random_);
+  if (current.is_draining()) query_time_ = std::min(*query_time_, next_time);
+  if (now < *query_time_ || table_->find_endpoint(EndpointState::kCandidate) != nullptr ||
+      get_start_time(current) <= now + (2 * kMoveDuration))
+    return;
+  query_time_ = next_time;
+  std::vector<const Endpoint*> candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
+    return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.is_tcp() == current.is_tcp() &&
+           !endpoint.is_draining() && (current.is_draining() || (endpoint.is_listed && !endpoint.is_remote));
+  });
+  if (candidates.empty()) return;
+  std::ranges::shuffle(candidates, *random_);
+  start_move(now, current, *std::ranges::min(candidates, {}, [](const Endpoint* endpoint) {
+               return std::pair(endpoint->unanswered_count, endpoint->get_tier());
+             }));
+}
+
+}  // namespace rankcast

@@ -1,0 +1,151 @@
+#include "discovery/overflow_service.hpp"
+
+#include <climits>
+#include <utility>
+
+#include "discovery/discovery_messages.hpp"
+#include "discovery/offer_policy.hpp"
+#include "discovery/referral_service.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr Duration kNoticeUpdateInterval = 250ms;
+
+/// In this time a client moves, and the report of its new router returns.
+constexpr Duration kMinOfferInterval = 1s;
+
+/// A long backlog is balanced in this many steps, which bounds the work for each client.
+constexpr int kOfferCountPerBacklogTime = 100;
+
+/// A router with room learns this late that a client has become remote, as after a region's restart.
+constexpr Duration kIdleOfferInterval = 4s;
+
+/// A datagram with the headers of IPv6 and UDP.
+constexpr size_t kMaxIpPacketBytes = kMaxDatagramBytes + 48;
+
+// Behind full aggregation links, offers cause traffic between regions and gain nothing. So an overloaded
+// router first tries one in kTrialsPerMove clients, and each client that moves allows that many more trials.
+// Without moves, each client gets one trial per kTrialRefillTime.
+constexpr double kTrialsPerMove = 4;
+constexpr Duration kTrialRefillTime = 60s;
+constexpr Duration kTrialDuration = 3s;
+
+/// A group with room for one in this many routers keeps its clients.
+constexpr size_t kOfferGroupSize = 8;
+
+}  // namespace
+
+OverflowService::OverflowService(FaceTable& faces, RouterDiscovery& router)
+    : faces_(&faces),
+      router_(&router),
+      random_(SecureRandom(compute_hmac(faces.get_options().random_seed, as_byte_span("offers")))
+                  .generate_integer()) {
+  faces.add_listener(*this);
+}
+
+void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
+  const FaceInfo& face = *faces_->find_face(face_id);
+  if (face.remote_role != Role::kClient) return;
+  Client& client = clients_[face_id] = {.sent_bytes = count_sent_ip_bytes(face)};
+  const Overload overload = router_->load_meter.get_overload();
+  // The client cannot judge an offer before it has measured its link.
+  std::ignore = make_offer(now, {}, Overload::kNone, face_id, client);
+  client.offer_time = now + kMinOfferInterval;
+  send_notice(face_id, client, overload, std::nullopt);
+  if (next_update_time_ != kNoDeadline) return;
+  update_time_ = now;
+  next_update_time_ = now + kNoticeUpdateInterval;
+}
+
+void OverflowService::handle_face_down(TimePoint now, FaceId face_id) {
+  const auto client = clients_.extract(face_id);
+  if (client && now < client.mapped().trial_end_time && router_->load_meter.add_move())
+    trial_budget_ += kTrialsPerMove;
+}
+
+TimePoint OverflowService::poll(TimePoint now) {
+  if (now < next_update_time_) return next_update_time_;
+  const PortLoad load = router_->get_port_load();
+  const Overload overload = router_->load_meter.get_overload();
+  RemoteLoad remote_load;
+  const double interval_s = to_seconds(now - std::exchange(update_time_, now));
+  update_trial_budget(overload, interval_s);
+  for (auto& [face_id, client] : clients_) {
+    const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
+    const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
+    if (client.is_remote) {
+      remote_bytes_ += sent_bytes;
+      remote_load.egress_bps += CHAR_BIT * static_cast<double>(sent_bytes) / interval_s;
+      ++remote_load.client_count;
+    }
+    if (is_overloaded(overload) && !is_overloaded(client.notice.overload)) client.offer_time = now;
+    send_notice(face_id, client, overload,
+                now >= client.offer_time ? make_offer(now, load, overload, face_id, client) : std::nullopt);
+  }
+  router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load);
+  next_update_time_ = clients_.empty() ? kNoDeadline : now + kNoticeUpdateInterval;
+  return next_update_time_;
+}
+
+void OverflowService::update_trial_budget(Overload overload, double interval_s) {
+  const auto client_count = static_cast<double>(clients_.size());
+  if (!is_overloaded(overload)) {
+    trial_budget_ = std::max(1.0, client_count / kTrialsPerMove);
+    return;
+  }
+  trial_budget_ =
+      std::min(client_count, trial_budget_ + (client_count * interval_s / to_seconds(kTrialRefillTime)));
+  const PortStatus port = router_->load_meter.get_port_status();
+  excess_fraction_ = port.demand_bps > port.send_bps ? 1 - (port.send_bps / port.demand_bps) : 0;
+}
+
+std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const PortLoad& load,
+                                                          Overload overload, FaceId face_id, Client& client) {
+  const DiscoveryOptions& options = router_->options;
+  const bool may_cause_trial = trial_budget_ >= excess_fraction_ && now >= client.trial_end_time;
+  if (!options.has_settings() || (is_overloaded(overload) && !may_cause_trial)) return std::nullopt;
+  const IpAddress& client_ip = faces_->find_face(face_id)->path.remote.ip;
+  const std::vector<RouterSample> samples =
+      router_->referral_table.sample_router_groups(now, client_ip, kOfferGroupSize, random_);
+  const RouterSample own{.address = options.public_address.value_or(SocketAddress{}),
+                         .prefix_length = find_longest_match(options.client_prefixes, client_ip),
+                         .load = load};
+  client.is_remote = !samples.empty() && samples.front().prefix_length > own.prefix_length;
+  client.offer_time = now + (load.is_full() || client.is_remote
+                                 ? std::max(kMinOfferInterval, load.backlog_time / kOfferCountPerBacklogTime)
+                                 : kIdleOfferInterval);
+  const std::optional<ReferredRouter> offer = select_offer(now, own, overload, samples, random_);
+  if (!offer || !is_overloaded(overload)) return offer;
+  trial_budget_ -= excess_fraction_;
+  client.trial_end_time = now + kTrialDuration;
+  return offer;
+}
+
+void OverflowService::send_notice(FaceId face_id, Client& client, Overload overload,
+                                  std::optional<ReferredRouter> offer) {
+  LoadNotice notice{.overload = overload};
+  if (const std::optional<double>& limit_bps = router_->options.overflow_limit_bps;
+      limit_bps && client.is_remote) {
+    const size_t client_count = std::max<size_t>(router_->load_meter.get_remote_load().client_count, 1);
+    const double rate_pps = *limit_bps / CHAR_BIT / kMaxIpPacketBytes / static_cast<double>(client_count);
+    const bool is_unchanged =
+        client.notice.rate_limit_pps && is_within_load_tolerance(*client.notice.rate_limit_pps, rate_pps);
+    notice.rate_limit_pps = is_unchanged ? client.notice.rate_limit_pps
+                                         : static_cast<uint32_t>(std::min<double>(rate_pps, UINT32_MAX));
+  }
+  if (std::exchange(client.notice, notice) == notice && !offer) return;
+  notice.offer = offer;
+  offer_count_ += offer ? 1 : 0;
+  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(notice));
+}
+
+void OverflowService::collect_metrics(MetricList& metrics) const {
+  metrics.add_counter("rankcast_offers_sent_total", "Offers of a less loaded or nearer router to a client.",
+                      offer_count_);
+  metrics.add_counter("rankcast_remote_client_bytes_total",
+                      "IP bytes sent to clients for which other routers have a longer prefix.",
+                      remote_bytes_);
+}
+
+}  // namespace rankcast

@@ -1,0 +1,49 @@
+// Tells the clients of one router worker whether the port is full, offers them less loaded or nearer routers,
+// and divides `overflow-limit` among the remote ones.
+#pragma once
+
+#include "discovery/router_discovery.hpp"
+#include "face/face_table.hpp"
+
+namespace rankcast {
+
+class OverflowService final : private FaceListener {
+ public:
+  /// Registers itself with `faces`. The arguments outlive the object.
+  OverflowService(FaceTable& faces, RouterDiscovery& router);
+
+  /// Call it before FaceTable::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now);
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  struct Client {
+    LoadNotice notice;         ///< The last one, without its offer.
+    TimePoint offer_time;      ///< Of the next draw.
+    TimePoint trial_end_time;  ///< A client that leaves before has followed an offer.
+    uint64_t sent_bytes = 0;   ///< IP bytes, at the last update.
+    bool is_remote = false;
+  };
+
+  void handle_face_up(TimePoint now, FaceId face_id) override;
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  void update_trial_budget(Overload overload, double interval_s);
+
+  /// Also updates `client.is_remote`.
+  std::optional<ReferredRouter> make_offer(TimePoint now, const PortLoad& load, Overload overload,
+                                           FaceId face_id, Client& client);
+  void send_notice(FaceId face_id, Client& client, Overload overload, std::optional<ReferredRouter> offer);
+
+  FaceTable* faces_;
+  RouterDiscovery* router_;
+  Random random_;
+  std::map<FaceId, Client> clients_;
+  TimePoint update_time_;
+  TimePoint next_update_time_ = kNoDeadline;
+  double trial_budget_ = 0;     ///< The trials that the offers of the overloaded router may still cause.
+  double excess_fraction_ = 0;  ///< Of the demand. About that part of the clients follows an offer.
+  uint64_t offer_count_ = 0;
+  uint64_t remote_bytes_ = 0;
+};
+
+}  // namespace rankcast

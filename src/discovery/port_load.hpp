@@ -1,0 +1,50 @@
+// What routers tell each other, and their clients, about full ports. See journal/overflow.md.
+#pragma once
+
+#include <cmath>
+#include <optional>
+
+#include "base/time.hpp"
+#include "discovery/referral.hpp"
+
+namespace rankcast {
+
+/// A parser rejects a higher value.
+inline constexpr Duration kMaxBacklogTime = 1000h;
+
+/// A router reports a quantity again when it has changed by this fraction.
+inline constexpr double kLoadReportTolerance = 0.1;
+
+inline bool is_within_load_tolerance(double reported_value, double value) {
+  return std::abs(value - reported_value) <= kLoadReportTolerance * reported_value;
+}
+
+/// The default describes a router that has reported nothing.
+struct PortLoad {
+  Duration backlog_time{};    ///< In which the full port sends its backlog. Is 0 unless the port is full.
+  uint64_t capacity_bps = 0;  ///< The rate of the port when it was last full, or 0.
+  bool accepts_remote_clients = true;
+
+  [[nodiscard]] bool is_full() const { return backlog_time > 0s; }
+  bool operator==(const PortLoad&) const = default;
+};
+
+enum class Overload : uint8_t {
+  kNone,
+  kRefuted,    ///< The clients get less than their links can take, but moves have not raised that.
+  kSuspected,  ///< The clients get less than their links can take, and the send rate is at its peak.
+  kConfirmed,  ///< The port is the bottleneck, and clients wait for their turn.
+};
+
+inline bool is_overloaded(Overload overload) { return overload >= Overload::kSuspected; }
+
+/// From a router to a client. The default describes a router that has sent none.
+struct LoadNotice {
+  Overload overload = Overload::kNone;
+  std::optional<uint32_t> rate_limit_pps;  ///< The part of `overflow-limit` for this remote client.
+  std::optional<ReferredRouter> offer;     ///< A less loaded or nearer router, which the client should try.
+
+  bool operator==(const LoadNotice&) const = default;
+};
+
+}  // namespace rankcast
