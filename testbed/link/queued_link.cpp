@@ -116,7 +116,9 @@ void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
     --queued_background_count_;
     if (packet->flow_id == kCrossTrafficFlowId) return;
     add_load(load_.tcp_flow_bytes, packet->ip_size_bytes);
-    if (!model_.sample_loss()) tcp_flows_->deliver_packet(transmission_end_time_, *packet);
+    // The packet takes part in the jitter, which keeps the order among all flows.
+    if (model_.propagate_packet(transmission_end_time_).drop == LinkDrop::kNone)
+      tcp_flows_->deliver_packet(transmission_end_time_, *packet);
     return;
   }
   --queued_packet_count_;

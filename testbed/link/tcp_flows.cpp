@@ -11,6 +11,11 @@ constexpr int kMaxTimeoutDoublings = 4;
 /// The receive window. It bounds the memory of a flow on a link that never drops.
 constexpr double kMaxWindowPackets = 100'000;
 
+// The segmentation offload of Linux. Evenly paced packets would keep a tail-drop queue exactly full, which
+// would then drop half of every other flow's bursts.
+constexpr double kTcpBurstSeconds = 0.001;
+constexpr double kMaxTcpBurstPackets = 44;
+
 /// Equal round trips would lock the flows' phases at a tail-drop queue.
 constexpr double kRttSpread = 0.1;
 
@@ -83,7 +88,11 @@ void TcpFlow::handle_timeout(TimePoint now) {
 uint64_t TcpFlow::send_packet(TimePoint now) {
   if (in_flight_.empty()) delivery_time_ = delivered_send_time_ = now;
   in_flight_.push_back({now, delivered_count_, delivery_time_, delivered_send_time_});
-  pacing_time_ = now + from_seconds(1 / congestion_control_->get_pacing_rate_pps(smoothed_rtt_));
+  const double rate_pps = congestion_control_->get_pacing_rate_pps(smoothed_rtt_);
+  const auto burst_packets =
+      static_cast<uint64_t>(std::clamp(rate_pps * kTcpBurstSeconds, 2.0, kMaxTcpBurstPackets));
+  if (get_next_number() % burst_packets == 0)
+    pacing_time_ = now + from_seconds(static_cast<double>(burst_packets) / rate_pps);
   return get_next_number() - 1;
 }
 
