@@ -10,6 +10,9 @@ namespace {
 constexpr double kLinkRateHistorySeconds = 0.15;
 constexpr double kMinHistoryPairs = 3;
 
+constexpr double kMeanHistorySeconds = 2;
+constexpr double kMinMeanPairs = 200;
+
 /// The mean error of an arrival time. A single error is up to ten times as large.
 constexpr double kArrivalTimeErrorSeconds = 0.000011;
 
@@ -33,9 +36,16 @@ void LinkRateEstimator::add_pair(double spacing_s) {
   }
   ++sums_.pair_count;
   sums_.spacing_s += spacing_s;
+  ++recent_pair_count_;
+  recent_spacing_s_ += spacing_s;
 }
 
 void LinkRateEstimator::advance_time(double duration_s) {
+  if (recent_pair_count_ > kMinMeanPairs) {
+    const double decay = std::exp(-duration_s / kMeanHistorySeconds);
+    recent_pair_count_ *= decay;
+    recent_spacing_s_ *= decay;
+  }
   if (sums_.pair_count <= kMinHistoryPairs) return;
   const double weight = std::max(0.5, 1 - (duration_s / kLinkRateHistorySeconds));
   sums_ = {weight * sums_.burst_count, weight * sums_.pair_count, weight * sums_.spacing_s,
@@ -45,6 +55,10 @@ void LinkRateEstimator::advance_time(double duration_s) {
 double LinkRateEstimator::get_rate_pps() const {
   if (sums_.pair_count == 0) return 0;
   return sums_.spacing_s > 0 ? sums_.pair_count / sums_.spacing_s : INFINITY;
+}
+
+double LinkRateEstimator::get_mean_rate_pps() const {
+  return recent_spacing_s_ > 0 ? recent_pair_count_ / recent_spacing_s_ : INFINITY;
 }
 
 double LinkRateEstimator::get_max_rate_pps() const {

@@ -18,6 +18,9 @@ class LinkRateEstimator {
   /// Is 0 before the first pair, and infinite if the clock cannot separate the packets.
   [[nodiscard]] double get_rate_pps() const;
 
+  /// Averages over seconds, which removes jitter. Is infinite if it is unknown.
+  [[nodiscard]] double get_mean_rate_pps() const;
+
   /// Returns an upper bound. Jitter spreads the packets of a burst, and makes the bound infinite.
   [[nodiscard]] double get_max_rate_pps() const;
 
@@ -30,6 +33,10 @@ class LinkRateEstimator {
   };
 
   Sums sums_;
+
+  // Sums for get_mean_rate_pps().
+  double recent_pair_count_ = 0;
+  double recent_spacing_s_ = 0;
   double previous_spacing_s_ = 0;
   double irregular_fraction_ = 0;  ///< Of the recent spacings, those that differ from the previous one.
 };

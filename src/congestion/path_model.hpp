@@ -42,6 +42,7 @@ struct PathModel {
   double peak_rate_pps = 0;  ///< Follows `rate_pps` downwards only slowly.
   double link_rate_pps = 0;  ///< See LinkRateEstimator.
   double max_link_rate_pps = 0;
+  double mean_link_rate_pps = INFINITY;
 
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
