@@ -48,6 +48,7 @@ struct PathModel {
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
   double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
   double jitter_s = 0;
+  double reserve_delay_s = 0;   ///< See RateVariationMeter.
   bool is_buffer_full = false;  ///< See QueueEstimator::is_buffer_full().
 
   double random_loss = 0;              ///< At most kSupportedLoss.
