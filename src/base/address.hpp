@@ -48,7 +48,7 @@ enum class ConnectionId : uint64_t {};
 struct NetworkPath {
   SocketAddress remote;
   IpAddress local;            ///< Unspecified lets the kernel choose the source address.
-  uint16_t socket_index = 0;  ///< A client has one socket per link. A daemon has only socket 0.
+  uint16_t socket_index = 0;  ///< A client has one socket per link. A daemon listens on socket 0.
 
   /// The codepoint with which one datagram is sent or has arrived. Comparisons ignore it.
   EcnCodepoint ecn = EcnCodepoint::kNotEct;
@@ -58,9 +58,15 @@ struct NetworkPath {
   /// With kTcp, the connection on which one datagram is sent or has arrived. Comparisons ignore it.
   ConnectionId connection_id{};
 
+  /// Whether one datagram may be a segment of an offloaded message. Comparisons ignore it.
+  bool is_segmentable = true;
+
   [[nodiscard]] bool is_tcp() const { return protocol == TransportProtocol::kTcp; }
   [[nodiscard]] NetworkPath copy_with_ecn(EcnCodepoint codepoint) const {
-    return {remote, local, socket_index, codepoint, protocol, connection_id};
+    return {remote, local, socket_index, codepoint, protocol, connection_id, is_segmentable};
+  }
+  [[nodiscard]] NetworkPath copy_with_segmentation(bool is_allowed) const {
+    return {remote, local, socket_index, ecn, protocol, connection_id, is_allowed};
   }
   [[nodiscard]] NetworkPath copy_with_protocol(TransportProtocol new_protocol) const {
     return {.remote = remote, .local = local, .socket_index = socket_index, .protocol = new_protocol};

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
@@ -77,6 +78,12 @@ class DatagramSink {
 
   void send_datagram(const NetworkPath& path, ByteSpan datagram) {
     std::ranges::copy(datagram, allocate_datagrams(path, datagram.size(), 1).begin());
+  }
+
+  /// Opens a socket with the IP address of socket 0 and an unused port, in place of `replaced_index` if that
+  /// is set. Returns its NetworkPath::socket_index, or nullopt if the driver cannot open one.
+  virtual std::optional<uint16_t> open_alternate_socket(std::optional<uint16_t> /*replaced_index*/) {
+    return std::nullopt;
   }
 
   /// Returns nullptr if the driver has no TCP.

@@ -216,6 +216,14 @@ class EventLoop::Implementation final : private DatagramSink {
                          : send_batch_.allocate_datagrams(path, size_bytes, count);
   }
 
+  std::optional<uint16_t> open_alternate_socket(std::optional<uint16_t> replaced_index) override {
+    if (!sockets_.at(0)) return std::nullopt;
+    const UdpSocket& socket = sockets_[0]->udp;
+    const Result<uint16_t> socket_index =
+        loop_->open_socket({socket.get_local_address().ip, socket.get_interface_name()}, replaced_index);
+    return socket_index ? std::optional(*socket_index) : std::nullopt;
+  }
+
   [[nodiscard]] bool is_blocked() const override { return send_batch_.is_blocked() && !is_socket_stalled_; }
 
   void defer_input(const Node& node, TimePoint deadline) {

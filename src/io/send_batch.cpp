@@ -99,6 +99,7 @@ size_t SendBatch::get_appendable_count(const NetworkPath& path, size_t datagram_
   const bool has_short_datagram = message.size_bytes != message.datagram_count * message.datagram_bytes;
   if (has_short_datagram || datagram_bytes > message.datagram_bytes) return 0;
   if (message.path != path || message.path.ecn != path.ecn) return 0;
+  if (!message.path.is_segmentable || !path.is_segmentable) return 0;
   const size_t free_count = std::min(kMaxSegmentCount - message.datagram_count,
                                      (kMaxSegmentedBytes - message.size_bytes) / datagram_bytes);
   return datagram_bytes == message.datagram_bytes ? free_count : std::min<size_t>(free_count, 1);

@@ -10,8 +10,9 @@ constexpr size_t kMaxQueuedReplies = 4096;
 // A Challenge that was delayed for longer carries a cookie that is about to expire.
 constexpr Duration kNonceLifetime = kCookieLifetime / 2;
 
-void send_datagram(DatagramSink& sink, const NetworkPath& path, ByteSpan datagram) {
-  std::ranges::copy(datagram, sink.allocate_datagrams(path, datagram.size(), 1).begin());
+// A path can lose all segmented messages.
+void send_unsegmented(DatagramSink& sink, const NetworkPath& path, ByteSpan datagram) {
+  sink.send_datagram(path.copy_with_segmentation(false), datagram);
 }
 
 HandshakeError convert_refusal_reason(RefusalReason reason) {
@@ -28,6 +29,7 @@ HandshakeEndpoint::HandshakeEndpoint(FaceContext& context, FaceRegistry& registr
       cookie_issuer_(context.secure_random, context.hmac),
       authenticator_(context, registry, cookie_issuer_,
                      std::bind_front(&HandshakeEndpoint::queue_reply, this)),
+      alternate_ports_(registry),
       is_accepting_(context.options.role == Role::kRouter || context.options.role == Role::kOrigin) {}
 
 void HandshakeEndpoint::handle_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
@@ -42,7 +44,7 @@ HandshakeOutcome HandshakeEndpoint::dispatch_packet(TimePoint now, const Network
     case PacketType::kHello:
       return handle_hello(now, path, datagram);
     case PacketType::kChallenge:
-      return handle_challenge(now, datagram);
+      return handle_challenge(now, path, datagram);
     case PacketType::kConfirm:
       return handle_confirm(now, path, datagram);
     case PacketType::kRefusal:
@@ -91,8 +93,14 @@ TimePoint HandshakeEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& 
        .rtt = exchange == nullptr ? 0s : exchange->get_rtt(),
        .uplink_packet_time = exchange == nullptr ? 0s : exchange->get_uplink_estimator().get_packet_time()},
       context_->random);
-  for (int copy = 0; copy < step.copy_count; ++copy) send_datagram(sink, face.info.path, datagram);
+  for (int copy = 0; copy < step.copy_count; ++copy) send_unsegmented(sink, face.info.path, datagram);
   face.info.packets_sent += step.copy_count;
+  if (is_accepting_ && exchange == nullptr && face.info.handshake_error == HandshakeError::kNone) {
+    if (const auto path = alternate_ports_.open_path(now, face, sink)) {
+      send_unsegmented(sink, *path, datagram);
+      ++face.info.packets_sent;
+    }
+  }
   face.next_hello_time = now + step.interval;
   return face.next_hello_time;
 }
@@ -132,7 +140,8 @@ HandshakeOutcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPat
   return std::nullopt;
 }
 
-HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan datagram) {
+HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, const NetworkPath& path,
+                                                     ByteSpan datagram) {
   const auto challenge = parse_challenge(datagram);
   if (!challenge) return FaceDropReason::kMalformed;
   Face* face = registry_->find_by_local_token(challenge->initiator_token);
@@ -153,6 +162,7 @@ HandshakeOutcome HandshakeEndpoint::handle_challenge(TimePoint now, ByteSpan dat
     if (keys.mode == ProtectionMode::kGmac) face->info.handshake_error = HandshakeError::kWrongNetworkKey;
     return FaceDropReason::kInvalidProof;
   }
+  alternate_ports_.handle_challenge(*face, path);
   face->info.remote_role = challenge->role;
   face->info.remote_node_id = challenge->node_id;
   face->info.remote_parameters = get_parameters(*challenge);
@@ -255,7 +265,7 @@ void HandshakeEndpoint::queue_reply(const NetworkPath& path, Bytes datagram) {
 }
 
 void HandshakeEndpoint::send_replies(DatagramSink& sink) {
-  for (const auto& [path, datagram] : replies_) send_datagram(sink, path, datagram);
+  for (const auto& [path, datagram] : replies_) send_unsegmented(sink, path, datagram);
   replies_.clear();
 }
 

@@ -1,6 +1,7 @@
 // Handles every packet that is outside a session: both sides of the handshake, and stateless resets.
 #pragma once
 
+#include "face/secure/alternate_ports.hpp"
 #include "face/secure/hello_filter.hpp"
 #include "face/secure/node_authenticator.hpp"
 
@@ -26,7 +27,7 @@ class HandshakeEndpoint {
   HandshakeOutcome dispatch_packet(TimePoint now, const NetworkPath& path, const PacketHeader& header,
                                    ByteSpan datagram);
   HandshakeOutcome handle_hello(TimePoint now, const NetworkPath& path, ByteSpan datagram);
-  HandshakeOutcome handle_challenge(TimePoint now, ByteSpan datagram);
+  HandshakeOutcome handle_challenge(TimePoint now, const NetworkPath& path, ByteSpan datagram);
   HandshakeOutcome handle_confirm(TimePoint now, const NetworkPath& path, ByteSpan datagram);
   HandshakeOutcome accept_face(TimePoint now, const NetworkPath& path, const Confirm& confirm,
                                ByteSpan control_packet);
@@ -44,6 +45,7 @@ class HandshakeEndpoint {
   CookieIssuer cookie_issuer_;
   NodeAuthenticator authenticator_;
   HelloFilter hello_filter_;
+  AlternatePorts alternate_ports_;
   bool is_accepting_;
   std::vector<std::pair<NetworkPath, Bytes>> replies_;
 };

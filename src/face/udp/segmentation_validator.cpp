@@ -1,0 +1,44 @@
+#include "face/udp/segmentation_validator.hpp"
+
+namespace rankcast {
+namespace {
+
+// A false alarm costs about two round trips without offload.
+constexpr uint64_t kMaxConsecutiveLosses = 16;
+constexpr uint64_t kFirstPairDistance = 16;
+constexpr size_t kPairPackets = 2;
+
+}  // namespace
+
+size_t SegmentationValidator::get_run_limit(uint64_t sequence_number) const {
+  return is_validated_ || sequence_number < next_probe_number_ ? SIZE_MAX : kPairPackets;
+}
+
+bool SegmentationValidator::begin_run(uint64_t sequence_number, size_t count) {
+  if (is_validated_) return true;
+  if (sequence_number < next_probe_number_ || count < kPairPackets) return false;
+  pending_probe_number_ = sequence_number;
+  next_probe_number_ = UINT64_MAX;
+  return true;
+}
+
+void SegmentationValidator::handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number) {
+  for (size_t index = 0; index < report.run_lengths.size(); ++index) {
+    const uint32_t count = report.run_lengths[index];
+    if (count == 0) continue;
+    const bool is_lost = index % 2 == 1;
+    reported_count_ += count;
+    consecutive_loss_count_ = is_lost ? consecutive_loss_count_ + count : 0;
+    if (pending_probe_number_ < reported_count_) {
+      is_validated_ = !is_lost;
+      next_probe_number_ = pending_probe_number_ + (pending_probe_number_ - first_single_number_);
+      pending_probe_number_ = UINT64_MAX;
+    } else if (is_validated_ && consecutive_loss_count_ >= kMaxConsecutiveLosses) {
+      is_validated_ = false;
+      first_single_number_ = next_sequence_number;
+      next_probe_number_ = next_sequence_number + kFirstPairDistance;
+    }
+  }
+}
+
+}  // namespace rankcast
