@@ -80,6 +80,16 @@ class LinkBehaviorTest : public testing::TestWithParam<Path> {
     EXPECT_NEAR(share, 0.49, (std::is_same_v<Competitor, FaceFlow> ? 0.19 : 0.24));
   }
 
+  /// Starts the flow on a link that `flow_count` TCP flows fill, and waits until it has detected them.
+  void start_flow_beside_tcp(LinkParameters parameters, TcpAlgorithm algorithm, size_t flow_count) {
+    parameters.downlink.tcp_flows = {
+        .count = flow_count, .algorithm = algorithm, .rtt = GetParam().rtt_ms * 1ms};
+    add_flow(parameters);
+    network_.set_hop_plan({.hops = {{parameters, get_test_seed()}}, .routes = {{0}}});
+    network_.start_measurement();
+    network_.run_for(8s);
+  }
+
   Network network_{{.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted}};
   FaceSender sender_{network_, get_test_clock_offset()};
   FaceSender other_sender_{network_, get_test_clock_offset()};
@@ -291,6 +301,32 @@ SEEDED_TEST_P(LinkBehaviorTest, SharesAQueueOfEightPacketsWithAnotherFace) {
   expect_fair_share<FaceFlow>(0ms);
 }
 SEEDED_TEST_P(LinkBehaviorTest, SharesADeepBufferWithAnotherFace) { expect_fair_share<FaceFlow>(200ms); }
+
+SEEDED_TEST_P(LinkBehaviorTest, KeepsItsShareBesideBbr) {
+  LinkParameters parameters = make_link(0.01);
+  parameters.downlink.buffer *= 2;
+  start_flow_beside_tcp(parameters, TcpAlgorithm::kBbr, 1);
+  EXPECT_NEAR(measure_for(10s, 2 * kStarvationShare).utilization, 0.5, 0.15);
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, KeepsItsShareBesideCubicDespiteJitter) {
+  LinkParameters parameters = make_link();
+  parameters.downlink.buffer = 200ms;
+  parameters.downlink.jitter = 5ms;
+  start_flow_beside_tcp(parameters, TcpAlgorithm::kCubic, 2);
+  EXPECT_NEAR(measure_for(10s, kStarvationShare).utilization, 0.4, 0.17);
+}
+
+SEEDED_TEST(VaryingRateTest, FlowUsesMostOfACellularLink) {
+  Network network({.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted});
+  LinkParameters parameters = make_symmetric_link(30, 50ms, 0.02);
+  parameters.downlink.buffer = 300ms;
+  parameters.downlink.jitter = 10ms;
+  parameters.downlink.rate_cycle = {{1, 1.6, 0.8, 1.3, 2, 1.2, 0.6, 0.4, 0.7, 0.5, 1.1, 0.6, 0.9}, 100ms};
+  FaceFlow flow(network, parameters);
+  network.run_for(3s);
+  expect_rate(measure_flow(network, flow.get_link(), 13s).utilization, 0.8, 1);
+}
 
 SEEDED_TEST(StartupTest, LinkThatIsTooFastForDispersionIsFullAfterEightRoundTrips) {
   Network network(
