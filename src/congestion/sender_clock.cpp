@@ -12,7 +12,8 @@ constexpr double kMaxClockRateError = 0.25;
 // The lowest delays of two noisy directions occur in different packets. Drift must exceed that effect, which
 // is at most the range of the steadier direction.
 constexpr double kMinDriftSeconds = 0.001;
-constexpr double kRangePerMeanChange = 3;
+constexpr double kRangePerMeanChange = 4;
+constexpr double kMinDriftSamples = 8;
 constexpr double kChangeHistorySamples = 16;
 
 }  // namespace
@@ -36,7 +37,7 @@ void SenderClock::add_round_trip(TimePoint now, Duration send_time, Duration rtt
   noise_s_ =
       std::max(noise_s_, kRangePerMeanChange * std::min(downlink_.mean_change_s, uplink_.mean_change_s));
   const double drift_s = min_rtt_s_ - downlink_.min_s - uplink_.min_s;
-  if (sample_count_ < kChangeHistorySamples || drift_s < kMinDriftSeconds + noise_s_) return;
+  if (sample_count_ < kMinDriftSamples || drift_s < kMinDriftSeconds + noise_s_) return;
 
   const double rate_error = rate_error_ + (drift_s / to_seconds(uplink_.min_time - downlink_.min_time));
   // The base delay follows a decrease by itself. Only an increase has to be undone.
