@@ -15,6 +15,7 @@ struct FetchArguments : ClientArguments {
   std::optional<std::string> output_path;
   std::optional<std::string> rate_limit;
   std::optional<std::string> window_limit;
+  bool is_background = false;
   bool is_preload = false;
   bool is_stage = false;
   bool is_estimate = false;
@@ -37,6 +38,7 @@ client::Options make_options(const FetchArguments& arguments, const std::string&
                         "--output cannot be stdout, because only a complete, verified file is delivered"});
   }
   if (arguments.rate_limit) options.rate_limit_bps = get_or_throw(parse_rate(*arguments.rate_limit));
+  options.is_background = arguments.is_background;
   if (arguments.window_limit) options.window_limit_bytes = get_or_throw(parse_size(*arguments.window_limit));
   return options;
 }
@@ -148,6 +150,7 @@ void add_fetch_command(CLI::App& app) {
       ->type_name("OUTPUT");
   command.add_option("--rate-limit", arguments->rate_limit, "The total over all paths, such as 20Mbit/s")
       ->type_name("RATE");
+  command.add_flag("--background", arguments->is_background, "Yield to all other traffic on the links");
   command
       .add_option("--window-limit", arguments->window_limit,
                   "The most memory for data in flight; default: 256MiB")

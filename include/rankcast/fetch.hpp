@@ -263,6 +263,7 @@ struct Options {
   std::chrono::duration<double> timeout = std::chrono::seconds(60);  ///< The longest time without progress.
   std::optional<std::chrono::duration<double>> deadline;  ///< The longest total time, pauses included.
   std::optional<double> rate_limit_bps;  ///< IP bits per second over all paths; at least 100,000.
+  bool is_background = false;            ///< See Fetch::set_background().
 
   // The callbacks run on the fetch's thread, one at a time. They must return quickly, and must not throw,
   // destroy the fetch or wait for it. They can run before the constructor of Fetch has returned.
@@ -329,6 +330,9 @@ class Fetch {
 
   /// nullopt removes the limit. Throws Exception for a value below the minimum.
   void set_rate_limit(std::optional<double> rate_limit_bps);
+
+  /// In the background, the fetch uses only the capacity that other traffic leaves on its links.
+  void set_background(bool is_background);
 
   /// Stops all traffic and the timeout until resume_transfer().
   void pause_transfer();

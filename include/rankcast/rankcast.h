@@ -231,6 +231,9 @@ rankcast_status rankcast_remove_path(rankcast_fetch* fetch, size_t path_index);
 /* 0 removes the limit. */
 rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit_bps);
 
+/* In the background, the fetch uses only the capacity that other traffic leaves on its links. */
+rankcast_status rankcast_set_background(rankcast_fetch* fetch, bool is_background);
+
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
 rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_fetch_state* state);
 rankcast_status rankcast_get_turn(const rankcast_fetch* fetch, rankcast_turn* turn);

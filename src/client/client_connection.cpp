@@ -40,6 +40,7 @@ void ClientConnection::begin_fetch(const FetchOptions& options, GenerationHandle
   lookup_.set_trust_store(*options.trust_store);
   paths_.begin_fetch(options.timeout);
   paths_.set_rate_limit(options.rate_limit_bps);
+  paths_.set_background(options.is_background);
   max_window_generations_ = options.window_limit_bytes / kGenerationBytes;
   update_window();
 }

@@ -287,7 +287,7 @@ const Endpoint* EndpointSelector::select_fallback_probe(TimePoint now, const End
   const Endpoint& main = *table_->find_main_endpoint();
   const bool is_impaired = round.has_collapsed() || main.face.is_policed;
   if ((!is_impaired && demand.remaining_time_s < kMinRemainingRounds * to_seconds(round.duration)) ||
-      kFallbackGain * round.goodput_pps > demand.rate_limit_pps)
+      kFallbackGain * round.goodput_pps > demand.rate_limit_pps || demand.is_background)
     return nullptr;
   Endpoints candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
     if (endpoint.is_open() || now < endpoint.retry_time || endpoint.get_tier() <= open.back()->get_tier())

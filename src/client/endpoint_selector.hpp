@@ -15,6 +15,7 @@ namespace rankcast {
 struct PathDemand {
   double rate_limit_pps = INFINITY;
   double remaining_time_s = 0;  ///< Of the fetch, at the goodput of all its paths.
+  bool is_background = false;   ///< A low goodput is then no reason to leave a router.
 };
 
 class EndpointSelector {

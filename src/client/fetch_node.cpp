@@ -109,6 +109,8 @@ PathIndex FetchNode::add_path(PathOptions path) { return connection_->get_paths(
 
 void FetchNode::remove_path(PathIndex index) { connection_->get_paths().remove_path(index); }
 
+void FetchNode::set_background(bool is_background) { connection_->get_paths().set_background(is_background); }
+
 void FetchNode::set_rate_limit(std::optional<double> rate_limit_bps) {
   connection_->get_paths().set_rate_limit(rate_limit_bps);
 }

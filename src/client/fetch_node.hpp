@@ -32,6 +32,7 @@ class FetchNode final : public Node {
   PathIndex add_path(PathOptions path);
   void remove_path(PathIndex index);
   void set_rate_limit(std::optional<double> rate_limit_bps);
+  void set_background(bool is_background);
 
   /// Replaces the routers to which a path was referred. It prefers them to those that it lists later.
   void set_remembered_routers(PathIndex index, uint16_t socket_index,

@@ -20,6 +20,7 @@ struct FetchOptions {
   Duration timeout = 60s;                ///< The longest time without progress.
   std::optional<Duration> deadline;      ///< The longest total time, pauses included.
   std::optional<double> rate_limit_bps;  ///< Limits the IP bits per second that all routers send.
+  bool is_background = false;            ///< See CongestionController::set_background().
   uint64_t window_limit_bytes =
       kDefaultWindowLimitBytes;  ///< Limits the memory of the generations in flight.
   ResolveOptions resolve;

@@ -29,7 +29,9 @@ constexpr double kPacketsPerFeedback = 24;
 }  // namespace
 
 double PathModel::get_target_delay_s() const {
-  return std::max(kMinTargetDelaySeconds, kTargetDelayPerJitter * jitter_s) + reserve_delay_s +
+  const double noise_s = std::max(kMinTargetDelaySeconds, kTargetDelayPerJitter * jitter_s);
+  if (is_background) return noise_s;
+  return noise_s + reserve_delay_s +
          (kReferenceDelaySeconds * std::sqrt(kReferenceRatePps / get_goodput_pps()));
 }
 

@@ -35,6 +35,7 @@ inline constexpr double kMemorySeconds = 6.2;
 struct PathModel {
   bool is_in_startup = true;
   bool has_baseline = false;
+  bool is_background = false;
   double base_rtt_s = 0;
   double sample_duration_s = 0;  ///< 0 before the first sample.
 

@@ -17,6 +17,9 @@ constexpr double kProbeGain = 0.14;
 constexpr double kUngroupedProbeGain = 0.45;
 constexpr double kHintGain = 1.25;
 
+/// A face in the background gives up this part of its rate per second, while a shared link has a queue.
+constexpr double kBackgroundDrift = 0.5;
+
 constexpr double kErrorMemory = 0.53;
 constexpr double kCorrectionMemory = 0.91;
 constexpr double kCorrectionGain = 0.21;
@@ -61,6 +64,7 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 }
 
 double ShareEstimator::compute_drift(const PathModel& model) const {
+  if (model.is_background) return model.is_link_shared() ? -kBackgroundDrift : 0;
   if (model.hint_pps == 0 || !model.is_link_shared() || model.is_buffer_short())
     return kUngroupedProbeGain * mean_error_;
   return (kProbeGain * mean_error_) + (kHintGain * model.compute_hint_error());
@@ -68,7 +72,7 @@ double ShareEstimator::compute_drift(const PathModel& model) const {
 
 double ShareEstimator::compute_pulse_s(const PathModel& model) const {
   const bool is_policed = model.is_loss_limited && model.peak_queue_delay_s < model.get_target_delay_s() / 2;
-  if (!model.is_link_shared() || is_policed) return 0;
+  if (!model.is_link_shared() || is_policed || model.is_background) return 0;
   const double pulse_s = encode_rate_s(model.get_goodput_pps());
   return std::clamp(pulse_s + pulse_correction_s_, pulse_s / 4, 2 * pulse_s);
 }

@@ -70,7 +70,14 @@ void StreamController::measure_plateau(const StreamSample& sample) {
   base_delay_s_ = std::min(base_delay_s_, delay_s);
 }
 
+void StreamController::set_background(bool is_background) {
+  is_background_ = is_background;
+  is_paced_ = is_paced_ || is_background;
+  controller_->set_background(is_background);
+}
+
 void StreamController::update_mode(bool has_spare_capacity) {
+  if (is_background_) return;
   if (!is_paced_) {
     is_paced_ = ++unpaced_period_count_ >= min_unpaced_periods_ && !has_spare_capacity && may_share_link();
   } else if (!has_spare_capacity) {

@@ -22,11 +22,12 @@ class StreamController {
 
   void handle_pong(TimePoint now, Duration rtt, const TcpPong& pong);
   void set_coupled_rate(double goodput_pps) { controller_->set_coupled_rate(goodput_pps); }
+  void set_background(bool is_background);
   void set_delay_source(DelaySource source) { sampler_.set_delay_source(source); }
   SendAllowance update_allowance(TimePoint now);
 
   /// Without it, the face is not paced and needs no delay probes.
-  [[nodiscard]] bool may_share_link() const { return last_pong_.has_shared_faces; }
+  [[nodiscard]] bool may_share_link() const { return last_pong_.has_shared_faces || is_background_; }
 
  private:
   bool handle_samples();
@@ -42,6 +43,7 @@ class StreamController {
   std::optional<double> plateau_delay_s_;  ///< The lowest of the current plateau.
   double base_delay_s_ = INFINITY;
   TcpPong last_pong_;
+  bool is_background_ = false;
   bool is_paced_ = false;
   int spare_period_count_ = 0;  ///< Consecutive, while paced.
   int unpaced_period_count_ = 0;

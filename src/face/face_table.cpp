@@ -410,6 +410,11 @@ void FaceTable::set_coupled_rate(FaceId face_id, double goodput_pps) {
     session->get_transport().set_coupled_rate(goodput_pps);
 }
 
+void FaceTable::set_background(FaceId face_id, bool is_background) {
+  if (Session* session = implementation_->find_session(face_id))
+    session->get_transport().set_background(is_background);
+}
+
 LinkEstimate FaceTable::get_link_estimate(FaceId face_id) const {
   Session* session = implementation_->find_session(face_id);
   return session == nullptr ? LinkEstimate{} : session->get_transport().get_link_estimate();

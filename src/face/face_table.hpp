@@ -134,6 +134,9 @@ class FaceTable final : public Node {
   /// Reports the goodput of the other faces on the same link, with which the session competes as one flow.
   void set_coupled_rate(FaceId face_id, double goodput_pps);
 
+  /// See CongestionController::set_background(). It applies to the current session.
+  void set_background(FaceId face_id, bool is_background);
+
   [[nodiscard]] LinkEstimate get_link_estimate(FaceId face_id) const;
 
  private:

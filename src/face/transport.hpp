@@ -58,6 +58,7 @@ class Transport {
 
   /// See FaceTable::set_coupled_rate().
   virtual void set_coupled_rate(double goodput_pps) = 0;
+  virtual void set_background(bool is_background) = 0;
   virtual LinkEstimate get_link_estimate() = 0;
 
   /// Runs the timers that are due, and sends. It is called at get_deadline(), and after any other operation

@@ -287,6 +287,10 @@ rankcast_status rankcast_set_rate_limit(rankcast_fetch* fetch, double rate_limit
       [&] { check_pointer(fetch, "fetch")->set_rate_limit(client::convert_rate_limit(rate_limit_bps)); });
 }
 
+rankcast_status rankcast_set_background(rankcast_fetch* fetch, bool is_background) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->set_background(is_background); });
+}
+
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress) {
   return catch_errors([&] {
     *check_pointer(progress, "progress") =

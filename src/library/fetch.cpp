@@ -185,6 +185,11 @@ void Fetch::set_rate_limit(std::optional<double> rate_limit_bps) {
       [rate_limit_bps](Connection& connection) { connection.get_node().set_rate_limit(rate_limit_bps); });
 }
 
+void Fetch::set_background(bool is_background) {
+  implementation_->post_command(
+      [is_background](Connection& connection) { connection.get_node().set_background(is_background); });
+}
+
 void Fetch::pause_transfer() {
   implementation_->post_command([](Connection& connection) { connection.get_node().pause_fetch(); });
 }

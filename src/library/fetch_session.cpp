@@ -33,6 +33,7 @@ FetchOptions convert_options(const Options& options) {
                          .trust_store = std::make_shared<TrustStore>(load_trusted_keys(options)),
                          .timeout = convert_duration("timeout", options.timeout),
                          .rate_limit_bps = options.rate_limit_bps,
+                         .is_background = options.is_background,
                          .window_limit_bytes = options.window_limit_bytes.value_or(kDefaultWindowLimitBytes)};
   check_argument(converted.window_limit_bytes >= kMinWindowLimitBytes,
                  "the window limit is {} bytes, but must be at least {}", converted.window_limit_bytes,

@@ -97,6 +97,9 @@ class FaceFlow final : FaceListener, SliceHandler {
 
   [[nodiscard]] LinkId get_link() const { return link_; }
   [[nodiscard]] HostId get_receiver_host() const { return receiver_host_; }
+  /// Requires a session.
+  void set_background(bool is_background) { receiver_.set_background(face_id_, is_background); }
+
   [[nodiscard]] LinkEstimate get_estimate() const { return receiver_.get_link_estimate(face_id_); }
 
  private:

@@ -317,6 +317,35 @@ SEEDED_TEST_P(LinkBehaviorTest, KeepsItsShareBesideCubicDespiteJitter) {
   EXPECT_NEAR(measure_for(10s, kStarvationShare).utilization, 0.4, 0.17);
 }
 
+SEEDED_TEST_P(LinkBehaviorTest, BackgroundFlowFillsAnIdleLink) {
+  start_flow(make_link(0.03));
+  flow_->set_background(true);
+  EXPECT_GT(measure_for(5s).utilization, 0.97);
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, FlowYieldsToTcpOnlyInTheBackground) {
+  LinkParameters parameters = make_link();
+  parameters.downlink.buffer *= 2;
+  start_flow_beside_tcp(parameters, TcpAlgorithm::kBbr, 1);
+  flow_->set_background(true);
+  network_.run_for(2s);
+  EXPECT_LT(measure_for(4s, 0).utilization, 0.15);
+  flow_->set_background(false);
+  network_.run_for(2s);
+  EXPECT_GT(measure_for(4s, kStarvationShare).utilization, 0.35);
+}
+
+SEEDED_TEST_P(LinkBehaviorTest, BackgroundFlowYieldsToAnotherFace) {
+  const LinkParameters parameters = make_link();
+  const FaceFlow other_flow(network_, parameters, make_congestion_controller, &sender_);
+  add_flow(parameters);
+  network_.set_hop_plan({.hops = {{parameters}}, .routes = {{0}, {0}}});
+  network_.run_for(1s);
+  flow_->set_background(true);
+  network_.run_for(8s);
+  EXPECT_LT(measure_for(3s, 0).utilization, 0.15);
+}
+
 SEEDED_TEST(VaryingRateTest, FlowUsesMostOfACellularLink) {
   Network network({.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted});
   LinkParameters parameters = make_symmetric_link(30, 50ms, 0.02);

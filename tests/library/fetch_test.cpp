@@ -269,6 +269,7 @@ TEST_F(LibraryTest, ControlsFetchThroughTheCApi) {
   EXPECT_EQ(rankcast_add_path(fetch, address.c_str(), &path_index), RANKCAST_OK);
   EXPECT_EQ(rankcast_remove_path(fetch, 1), RANKCAST_INVALID_ARGUMENT);
   EXPECT_EQ(rankcast_set_rate_limit(fetch, 100e6), RANKCAST_OK);
+  EXPECT_EQ(rankcast_set_background(fetch, true), RANKCAST_OK);
   EXPECT_EQ(rankcast_wait_for_fetch(fetch, 100), RANKCAST_RUNNING);
   EXPECT_EQ(rankcast_resume_fetch(fetch), RANKCAST_OK);
   EXPECT_EQ(rankcast_wait_for_fetch(fetch, -1), RANKCAST_OK);

@@ -33,6 +33,7 @@ class TcpTransport final : public Transport {
     feedback_writer_.set_rate_limit(rate_pps);
   }
   void set_coupled_rate(double goodput_pps) override { controller_.set_coupled_rate(goodput_pps); }
+  void set_background(bool is_background) override { controller_.set_background(is_background); }
   LinkEstimate get_link_estimate() override;
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;

@@ -36,6 +36,9 @@ class UdpTransport final : public Transport {
     get_receiver().set_rate_limit(rate_pps);
   }
   void set_coupled_rate(double goodput_pps) override { get_receiver().set_coupled_rate(goodput_pps); }
+  void set_background(bool is_background) override {
+    get_receiver().get_controller().set_background(is_background);
+  }
   LinkEstimate get_link_estimate() override { return get_receiver().get_link_estimate(); }
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
