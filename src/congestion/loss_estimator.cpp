@@ -24,8 +24,8 @@ constexpr double kBaselineChangeMargin = 2.5;
 /// The relative error of the baselines that must not lower the rate.
 constexpr double kBaselineTolerance = 0.04;
 
-/// A baseline is heavy above kSupportedLoss plus two standard errors, or plus this if that is less.
-constexpr double kMaxHeavyLossMargin = 0.04;
+/// A baseline is heavy above kSupportedLoss plus three standard errors, or plus this if that is less.
+constexpr double kMaxHeavyLossMargin = 0.06;
 
 /// Per packet, if kSupportedLoss comes in bursts.
 constexpr double kBurstLossVariance = 1.1;
@@ -110,7 +110,7 @@ void LossEstimator::add_sample(const PathSample& sample, const PathModel& model)
 bool LossEstimator::has_heavy_random_loss(const PathModel& model) const {
   // The baselines withhold twice the suspected overload, which ends it unless other senders keep the buffer
   // full.
-  const double margin = std::min(kMaxHeavyLossMargin, 2 * compute_gap_noise(baseline_, total_));
+  const double margin = std::min(kMaxHeavyLossMargin, 3 * compute_gap_noise(baseline_, total_));
   return get_gap_rate(baseline_) > kSupportedLoss + margin && !model.is_buffer_full;
 }
 
