@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "bench/congestion/baseline_controllers.hpp"
+#include "bench/congestion/bbr_controller.hpp"
 #include "tests/congestion/flow_meter.hpp"
 #include "tests/congestion/flows.hpp"
 
@@ -17,6 +18,7 @@ struct LinkClass {
   double loss_rate = 0;
   double mean_burst_packets = 1;
   void (*configure_downlink)(DirectionParameters&) = [](DirectionParameters& /*downlink*/) {};
+  double clock_rate_error = 0;
 };
 
 std::vector<LinkClass> list_link_classes() {
@@ -24,10 +26,19 @@ std::vector<LinkClass> list_link_classes() {
       {"no loss"},
       {"8% loss", 0.08},
       {"8% loss in bursts of 8", 0.08, 8},
+      {"30% loss", 0.3},
       {"500 ms buffer", 0.03, 1, [](auto& downlink) { downlink.buffer = 500ms; }},
       {"8-packet buffer", 0.03, 1, [](auto& downlink) { downlink.buffer = 0ms; }},
       {"policer", 0.03, 1, [](auto& downlink) { downlink.policer_rate_bps = downlink.rate_bps / 3; }},
       {"changing rate", 0.03, 1, [](auto& downlink) { downlink.rate_cycle = {{1, 0.25, 0.7}, 3s}; }},
+      {"cellular", 0.02, 1,
+       [](auto& downlink) {
+         downlink.buffer = 300ms;
+         downlink.jitter = 10ms;
+         downlink.rate_cycle = {{1, 1.6, 0.8, 1.3, 2, 1.2, 0.6, 0.4, 0.7, 0.5, 1.1, 0.6, 0.9}, 100ms};
+       }},
+      {.name = "clock 10% fast", .loss_rate = 0.03, .clock_rate_error = 0.1},
+      {.name = "clock 10% slow", .loss_rate = 0.03, .clock_rate_error = -0.1},
   };
 }
 
@@ -41,7 +52,7 @@ FlowMeasurement run_flow(const LinkClass& link_class, const ControllerFactory& m
   link_class.configure_downlink(parameters.downlink);
 
   Network network({.seed = seed, .payload_mode = PayloadMode::kOmitted});
-  FaceFlow flow(network, parameters, make_controller);
+  FaceFlow flow(network, parameters, make_controller, nullptr, link_class.clock_rate_error);
   return measure_flow(network, flow.get_link(), 40s);
 }
 
@@ -73,6 +84,9 @@ void run_benchmark() {
       "| Link | Controller | Utilization, % | p95 queue, ms | Congestion loss, % |\n|---|---|---|---|---|\n");
   for (const LinkClass& link_class : list_link_classes()) {
     print_row(link_class, "queue target", make_congestion_controller);
+    print_row(link_class, "BBRv3", [](Duration rtt, double initial_window_packets) {
+      return std::make_unique<BbrController>(rtt, initial_window_packets);
+    });
     print_row(link_class, "gain cycle", make_baseline<GainCycleController>);
     print_row(link_class, "loss-based", make_baseline<LossBasedController>);
   }

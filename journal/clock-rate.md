@@ -1,0 +1,41 @@
+# Clocks that run at different rates
+
+Figures are simulated, from endless flows on 24 seeded links per class: 5 to 120 Mbit/s, 5 to 200 ms, and buffers of 5 ms to 1 s.
+
+**Problem.** The controller reads one-way delays. If the console's clock is 1% faster than the router's, they grow by 10 ms per second, and the base delay, which is a minimum, never follows.
+NTP daemons slew by up to 8%, and some virtual machines are as far off.
+
+**Design.** Each Control packet gives a delay for both directions. Without drift, the two minima add up to the lowest round-trip time. Queues and longer routes only raise delays, so only drift can
+make the sum smaller. When it does, by 1 ms plus the noise of the steadier direction, `SenderClock` corrects the rate and starts again. The controller gets all times on the corrected clock,
+so its rates are in the sender's seconds too. With equal clocks nothing is corrected, and traces stay the same. Nothing changes on the wire.
+
+| Worst utilization | 0.4.0 | Now |
+|---|---|---|
+| Console 0.1 to 10% fast | 0.00 | 0.99 |
+| 10% fast or slow | 0.00 | 0.90 in the first 23 s; the second worst is 0.99 |
+| 0.1 to 10% fast or slow, with 1 to 20 ms of jitter | 0.00 | 0.84 |
+| A group, 1% or 10% off | 0.31 | 1.00 |
+| 20 to 200 ppm, with an uplink that TCP fills | 0.92 | 0.92 |
+
+Bounding the queue by the increase of the round-trip time was not built. It would leave the probes, which compare delays 100 ms apart, with an error of up to 10 ms.
+
+## What failed
+
+- Judging the noise from the first samples took jitter for drift on 4 of 24 links, and then hid 60 to 200 ms of queue. It now takes 8 samples, and the highest noise since the last correction. With 16, a fast clock ended
+  start-up on long paths.
+- A *slow* console clock hides a growing queue: the controller holds the delay constant, and the uplink's delay seems to rise, exactly as under an upload. Taking that rise for drift, once the sum had
+  confirmed 1 ms of it, lowered the worst p95 queue at 10% from 478 to 60 ms. But it missed most smaller errors, and ordinary clocks beside an upload fell to 0.71 to 0.88 of the link. It was dropped.
+
+**Open.** A console whose clock is 0.1% or more too slow keeps its rate, but its queue grows until the buffer is full, as in 0.4.0. Control packets leave behind a burst, so their delay does not
+show the 0.7 ms by which each pause undercuts the base delay. The Data timestamps do, but they have another offset.
+
+## Stalls
+
+Stalls of 25 ms at the receiver, every 0.1 to 1 s, cost at most 1%. At the sender they idle the link, because the queue holds 3 ms: the median link has 0.92, and one that stalls for a
+quarter of the time has 0.80. A target of 28 ms gave only 0.82, because the rate may exceed the link's by just 1%, so the queue does not refill between stalls.
+
+## Long bursts
+
+A sender that is short of CPU time sends longer bursts than it is asked for. The sampler took the longer gaps for idle time, and overestimated the rate. It now uses the packets that it has counted since the
+previous burst. With bursts of 40 or 80 ms forced on 50 faces, drops fell from 41% to 0, and the slowest face rose from 0.18 to 0.89 of the mean. The first version used the difference of the sequence
+numbers, which after an outage includes the ignored gap, and delayed the recovery.
