@@ -20,14 +20,19 @@ constexpr double kMaxOverloadLoss = 0.4;
 /// The members of a group detect a competitor at different times. The first must not displace the others.
 constexpr double kMaxHintRatio = 1.5;
 
+/// The error of the share that the pauses show. A larger difference comes from other faces.
+constexpr double kShareNoise = 0.15;
+
+/// The largest step of the logarithm. It takes a share of kShareNoise to about kCompetingShare.
 constexpr double kMaxRateError = 1.5;
+
 constexpr double kMaxRateMargin = 0.2;
 
 constexpr double kEvidenceMemory = 0.7;
 constexpr double kEntryEvidence = 0.6;
 constexpr double kExitEvidence = 0.073;
 
-// A face without a group that has fallen below this part of its link needs two probes instead of three.
+// A face that is alone and has fallen below this part of its link needs two probes instead of three.
 constexpr double kStarvedShare = 0.33;
 constexpr double kStarvedEntryEvidence = 0.5;
 
@@ -37,8 +42,17 @@ void CompetitionEstimator::add_sample(const PathSample& sample, const PathModel&
   if (!model.is_in_startup) flow_counter_.add_sample(sample, model);
 }
 
-double CompetitionEstimator::get_max_rate_pps() const {
+double CompetitionEstimator::get_max_rate_pps(const PathModel& model) const {
+  // The queue of a varying link can pass for a competitor's, and its mean rate is no limit.
+  if (model.reserve_delay_s > 0) return INFINITY;
   return has_competitor_ && has_residual_queue_ ? (1 + kMaxRateMargin) * rate_pps_ : INFINITY;
+}
+
+bool CompetitionEstimator::is_alone(const PathModel& model) const {
+  // Starved faces on different links all have a flat signature, so a hint proves nothing. A pause has no
+  // effect on an overloaded buffer.
+  const double own_share = model.get_goodput_pps() / model.mean_link_rate_pps;
+  return model.hint_pps == 0 || (mean_share_ < own_share + kShareNoise && model.recent_loss < kSupportedLoss);
 }
 
 double CompetitionEstimator::compute_fair_rate_pps(const PathModel& model) const {
@@ -48,7 +62,7 @@ double CompetitionEstimator::compute_fair_rate_pps(const PathModel& model) const
   const double own_share =
       std::min(model.rate_pps / own_fraction * delivered_fraction / link_rate_pps, kCompetingShare);
   // One pause measures the share far less precisely than the dispersion, but includes the other faces.
-  const bool is_in_group = model.hint_pps > 0;
+  const bool is_in_group = !is_alone(model);
   const double tcp_rate_pps =
       std::max(kReservedShare, 1 - std::max(own_share, is_in_group ? mean_share_ : 0)) * link_rate_pps;
   const double flow_count = flow_counter_.estimate_flow_count(tcp_rate_pps, model);
@@ -63,9 +77,10 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
   // A starved flow has a high target, which would hide the competitor.
   const PathModel unstarved_model{.rate_pps = std::max(model.get_goodput_pps(), rate_pps_),
                                   .jitter_s = model.jitter_s};
-  const double own_share = model.hint_pps > 0 ? 1 : model.get_goodput_pps() / model.mean_link_rate_pps;
+  const double own_share = is_alone(model) ? model.get_goodput_pps() / model.mean_link_rate_pps : 1;
   // A flow that has never seen the buffer empty takes it for base delay.
-  const bool has_hidden_queue = model.is_buffer_full && model.is_loss_limited && 2 * own_share < 1;
+  const bool has_hidden_queue =
+      model.hint_pps == 0 && model.is_buffer_full && model.is_loss_limited && 2 * own_share < 1;
   has_residual_queue_ = residual_delay_s > unstarved_model.get_target_delay_s() || has_hidden_queue;
 
   // The pause shortens the queue in proportion to the share of the flows that take part. So does a change of
@@ -85,14 +100,16 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
                                                    : std::min(0.0, evidence_ - (kEntryEvidence / 2));
     const double error = std::min(
         {share_error, std::log(fair_rate_pps / rate_pps_), std::log(kMaxOverloadLoss / model.recent_loss)});
-    rate_pps_ *= std::exp(kCompetingGain * std::clamp(error, -1.0, kMaxRateError));
+    rate_pps_ *= std::exp((error > 0 && is_alone(model) ? 1 : kCompetingGain) *
+                          std::clamp(error, -1.0, kMaxRateError));
     has_competitor_ = evidence_ > kExitEvidence;
   } else {
     // Until the competitor is certain, the delay law yields to it.
     rate_pps_ = std::max(kCompetingShare * model.rate_pps,
                          rate_pps_ * std::exp(-to_seconds(kProbePeriod) / kMemorySeconds));
     has_competitor_ = evidence_ > (is_starved ? kStarvedEntryEvidence : kEntryEvidence);
-    if (has_competitor_) rate_pps_ = std::max(model.rate_pps, std::min(rate_pps_, fair_rate_pps));
+    const double first_rate_pps = (is_starved ? std::exp(kMaxRateError) : 1) * rate_pps_;
+    if (has_competitor_) rate_pps_ = std::max(model.rate_pps, std::min(first_rate_pps, fair_rate_pps));
   }
   rate_pps_ = std::max(rate_pps_, 1.0);
 }

@@ -21,9 +21,12 @@ class CompetitionEstimator {
 
   /// Keeps the flow from taking what a competitor releases after each loss. Is infinite unless the last probe
   /// has shown one.
-  [[nodiscard]] double get_max_rate_pps() const;
+  [[nodiscard]] double get_max_rate_pps(const PathModel& model) const;
 
  private:
+  /// Returns whether no other probing flow seems to share the bottleneck.
+  [[nodiscard]] bool is_alone(const PathModel& model) const;
+
   /// Is infinite if the link rate is unknown.
   [[nodiscard]] double compute_fair_rate_pps(const PathModel& model) const;
 
