@@ -1,0 +1,61 @@
+# A share beside TCP
+
+**Problem.** Beside one download with the kernel's BBR, a console of 0.4.0 kept 7% of its link. The simulator's sweeps had not shown it. `bench/contention/run_links` now puts a real console,
+or a router's uplink, beside the kernel's TCP on seeded links. A link is *starved* below 0.7 times the smaller of an equal share and what a BBR flow gets in the console's place. It is *excessive* if TCP loses
+over 2 shares without random loss. Figures are measured on real processes unless they say simulated.
+
+RESULTS
+
+## What a face can observe
+
+A console ran at a fixed 37% of the link beside 1 or 2 flows, and at 22% beside 4 or 8, on 55 links of 8 to 100 Mbit/s, 10 to 150 ms, FIFO, CoDel and PIE. The last two columns are the flow counts that the growth of
+the queue and the rate of loss events imply.
+
+| Competitor | Loss | Range of the RTT, p10 to p90 | Count from growth | Count from loss |
+|---|---|---|---|---|
+| 1 CUBIC | 0 to 0.3% | 5 to 32% | 0.7 to 4.8 | 0.9 to 1.8 |
+| 2 CUBIC | 0.3 to 0.4% | 17 to 35% | 1.3 to 1.8 | 1.2 to 2.2 |
+| 4 CUBIC | 0.1 to 0.8% | 11 to 29% | 0.4 to 2.3 | 2.6 to 7.5 |
+| 8 CUBIC | 0.1 to 2.7% | 13 to 29% | 2.4 to 7.5 | 5.7 to 10 |
+| 1 BBR, deep buffer | 0 to 0.2% | 43% | 4 to 24 | 0 to 2 |
+| 1 BBR, otherwise | 3 to 7% | 9 to 57% | 1 to 187 | 4 to 24 |
+| 2 to 4 BBR, deep buffer | 0 to 1% | 25 to 47% | 9 to 53 | 0 to 11 |
+| 2 to 4 BBR, otherwise | 5 to 15% | 5 to 65% | 3 to 11 | 8 to 32 |
+| 8 BBR | 7 to 25% | 1 to 68% | 0.4 to 28 | 5 to 32 |
+
+0.4.0 used the growth alone. It counts too few CUBIC flows, and any number of BBR flows. Loss events count CUBIC flows well. Nothing here counts BBR flows, but either high loss or a wide range identifies them.
+The jitter between bursts does rise with their number (0.5 to 1.2 ms for one, 1.2 to 2.3 ms for eight), but a busy host has as much.
+
+The goals leave a wide window: 35 to 40% of the link meets both beside 1 to 4 flows, and 18 to 22% beside 3 to 8. So the face assumes 1.35 flows unless the evidence says CUBIC, and never more than 4.5.
+A wrong guess then costs a factor of 2.8 at most, where it had cost 7. With 1.55 flows, the console had 0.72 to 0.77 shares beside one BBR flow, too close to the goal.
+
+## Each change
+
+Simulated, 24 seeded links per class. Cells are the lowest share, and the links below 0.7 shares.
+
+| Cumulative change | BBR | BBR and random loss | Cellular, BBR | Cellular, CUBIC |
+|---|---|---|---|---|
+| 0.4.0's estimator | 0.04; 12 | 0.04; 10 | 0.01; 24 | 0.01; 24 |
+| The count above, and a link rate that is averaged over 2 s | 0.11; 5 | 0.14; 2 | 0.01; 10 | 0.01; 13 |
+| A starved face needs two probes, and ignores the noisy share; modelled TCP shares the jitter | 0.02; 5 | 0.03; 2 | 0.41; 5 | 0.49; 3 |
+| Modelled TCP sends bursts | 0.46; 1 | 0.73; 0 | 0.57; 4 | 0.49; 3 |
+| 1.35 flows instead of 1.55 | 0.47; 1 | 0.71; 0 | 0.48; 4 | 0.54; 2 |
+
+- With jitter, the link rate of the last 150 ms was often a tenth of the truth, and capped the share. That starved a console beside *any* TCP flow on a cellular link.
+- Two faults were in the simulator. Its TCP packets bypassed the jitter, which biased the dispersion. And evenly paced flows kept a queue exactly full, which then dropped the second packet of each pair: 40% loss, where the kernel causes 5%.
+- Capping the rate at 1.2 times the estimate lowered the excessive links beside CUBIC from 11 to 7. The delay law had taken what each loss released.
+- Loss events alone took one CUBIC flow for five, because a face that has yielded sees each event with few packets; it stayed at 0.22 of the link. A narrower limit on the range cured that but made 13 links excessive.
+  The count is now at most twice that from the growth (9 excessive).
+- The members of unconnected routers take each other for BBR. A count that grows with the square of the loss above 11% keeps their drops at 23% (17% in 0.4.0, 28% with a fixed count).
+
+## Not built
+
+Emulating BBR would meet the lower goal by construction. But a BBR flow in the console's place got 0.27 to 5.7 shares, and our [BBRv3](congestion-model.md) exceeded 2 shares on most links.
+
+## What stands in the way
+
+- Five or more BBR flows cannot be told from one, so the console takes 2 to 4 shares.
+- Behind a policer, CoDel or a buffer far below the round trip, CUBIC leaves the queue empty, so no competitor is detected. The loss law's target of 1% then holds CUBIC to 12 packets. A face would need
+  to measure congestion loss of 0.1% beside random loss of up to 10%. Loss that coincides with the peaks of the delay would serve for a FIFO; that is untried.
+- If the contended link is faster than the console's own, the dispersion shows the wrong one, and the console keeps 43% of its own link.
+- Simulated crowds beside BBR in short buffers get a median of 0.66 shares and at worst 0.2 (0.44 and 0.07 before), because most faces never see the buffer empty.
