@@ -4,8 +4,6 @@
 or a router's uplink, beside the kernel's TCP on seeded links. A link is *starved* below 0.7 times the smaller of an equal share and what a BBR flow gets in the console's place. It is *excessive* if TCP loses
 over 2 shares without random loss. Figures are measured on real processes unless they say simulated.
 
-RESULTS
-
 ## What a face can observe
 
 A console ran at a fixed 37% of the link beside 1 or 2 flows, and at 22% beside 4 or 8, on 55 links of 8 to 100 Mbit/s, 10 to 150 ms, FIFO, CoDel and PIE. The last two columns are the flow counts that the growth of

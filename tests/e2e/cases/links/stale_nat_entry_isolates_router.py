@@ -61,5 +61,5 @@ parent.start_process()
 fetch = network.fetch_name(f"{NAME}-2", [edge], prefix=edge_namespace.prefix, timeout_s=45)
 report_result(
     fetch.sha256 == publish.sha256,
-    f"fetch through the edge router after the parent's restart: expected exit 0, got {fetch.format_outcome()}",
+    f"expected exit 0 from a fetch after the parent's restart, got {fetch.format_outcome()}",
 )
