@@ -9,6 +9,9 @@ namespace {
 constexpr double kMinQueueingLoad = 0.1;
 constexpr size_t kMinQueuedRunPackets = 8;
 
+// The queues have the listen socket, and no alternate port.
+constexpr uint16_t kQueueSocketIndex = 0;
+
 size_t get_packet_size(const DataRun& run, const PacketProtection& protection, PayloadMode mode) {
   return kDataHeaderBytes + get_slice_size(run.batch.has_explicit_coefficients, mode) +
          protection.get_tag_size();
@@ -48,7 +51,7 @@ SendQueues* find_active_queues(DatagramSink& sink, const PacketOutput::QueueStat
 void PacketOutput::send_control_packet(DatagramSink& sink, const NetworkPath& path, ByteSpan datagram) const {
   context->count_sent_packets(*info, datagram.size(), 1);
   SendQueues* queues = find_active_queues(sink, queue_state.get());
-  if (queues == nullptr) {
+  if (queues == nullptr || path.socket_index != kQueueSocketIndex) {
     sink.send_datagram(path, datagram);
     return;
   }
@@ -65,7 +68,7 @@ void PacketOutput::send_data_run(DatagramSink& sink, const DataRun& run) {
   const bool prefers_queue = !context->is_anonymous(*info) && run.batch.run.count >= kMinQueuedRunPackets &&
                              context->burst_scaler.get_load() >= kMinQueueingLoad;
   SendQueues* queues = prefers_queue ? sink.get_send_queues() : find_active_queues(sink, queue_state.get());
-  if (queues == nullptr) {
+  if (queues == nullptr || run.path.socket_index != kQueueSocketIndex) {
     write_data_packets(sink, run, protection, mode);
     return;
   }
