@@ -13,6 +13,12 @@ def pytest_configure(config):
         config.pluginmanager.import_plugin(name)
 
 
+def pytest_report_teststatus(report):
+    """Names a failed test at once, because pytest's summary can come minutes later."""
+    if report.failed and report.when == "call":
+        return "failed", f"\nFAILED {report.nodeid}\n", "FAILED"
+
+
 def remove_unless_failed(directory, request):
     """Yields `directory`, and then removes it unless a test has failed. One run writes over 10 GB."""
     failure_count = request.session.testsfailed
