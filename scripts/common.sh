@@ -74,5 +74,5 @@ configure_cross_build() {
 
 # Compilers have no timeout, so they yield to concurrent tests. Arguments: build_directory, targets.
 build_targets() {
-  flock "$1" nice cmake --build "$1" --parallel "$job_count" --target "${@:2}"
+  flock "$1" nice -n 19 cmake --build "$1" --parallel "$job_count" --target "${@:2}"
 }

@@ -13,7 +13,7 @@ from crowd import IS_CONTROL, get_console_address, read_metrics
 
 EDGE_COUNT, CONSOLE_COUNT, DURATION_S = int(os.environ.get("EDGE_COUNT", 10)), 30, 95
 
-network = create_network(case_timeout_s=DURATION_S + 100)
+network = create_network()
 Path("outputs").mkdir()
 mount_tmpfs("outputs", 1 << 30)
 origins = network.start_origins(2)
