@@ -41,13 +41,15 @@ constexpr size_t kMaxEventCount = 64;
 
 enum class EventSource : uint8_t { kWakeup, kSocket, kConnections, kWatch };
 
-/// Has the results of epoll_wait(). Linux before 5.11 and qemu-user lack epoll_pwait2().
+/// Has the results of epoll_wait(). Linux before 5.11 and qemu-user lack epoll_pwait2(), and the seccomp
+/// profiles of older container runtimes answer EPERM.
 int wait_for_epoll(int descriptor, std::span<epoll_event, kMaxEventCount> events, Duration wait_time) {
   const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
   const int count = ::epoll_pwait2(descriptor, events.data(), kMaxEventCount, &timeout, nullptr);
-  if (count >= 0 || (errno != ENOSYS && errno != EINTR)) return count;
+  const bool is_unavailable = count < 0 && (errno == ENOSYS || errno == EPERM);
+  if (count >= 0 || (!is_unavailable && errno != EINTR)) return count;
   pollfd readable_event{.fd = descriptor, .events = POLLIN};
-  if (errno == ENOSYS) ::ppoll(&readable_event, 1, &timeout, nullptr);
+  if (is_unavailable) ::ppoll(&readable_event, 1, &timeout, nullptr);
   // After SIGSTOP and SIGCONT, the queued datagrams must be handled before the timers that have expired.
   return ::epoll_wait(descriptor, events.data(), kMaxEventCount, 0);
 }

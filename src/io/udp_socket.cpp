@@ -91,6 +91,8 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options, PortSharing s
       ::getsockname(descriptor.get(), native.get(), &native.size_bytes) != 0) {
     return make_socket_error("bind", address);
   }
+  // A reply from an address of a local route, as on an anycast server, needs it.
+  if (address.ip == IpAddress{}) set_option(descriptor.get(), IPPROTO_IP, IP_FREEBIND, 1);
   return UdpSocket(std::move(descriptor), to_socket_address(native), options.interface_name);
 }
 
