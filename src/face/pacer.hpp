@@ -37,8 +37,9 @@ class Pacer {
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 
-  /// While a limit is set, no burst exceeds it, and a late face keeps up to that many further tokens. A slow
-  /// face then keeps its rate on a saturated thread, and the fast ones take equal turns.
+  /// While a limit is set, no burst exceeds it or kMinTurnRatePps, and a late face keeps up to that many
+  /// further tokens. A slow face then keeps its rate on a saturated thread, and the fast ones take equal
+  /// turns.
   void set_busy_burst_limit(std::optional<size_t> packet_count) { busy_burst_limit_ = packet_count; }
 
   /// Returns when a burst, or all `queued_count` packets if they are fewer, may be sent. Requires a rate.
@@ -57,7 +58,7 @@ class Pacer {
   size_t take_tokens(TimePoint now, size_t max_count, Duration lateness) {
     lateness_ = lateness;
     update_tokens(now, std::min(lateness, slack_));
-    if (busy_burst_limit_) max_count = std::min(max_count, std::max(*busy_burst_limit_, burst_packets_));
+    if (busy_burst_limit_) max_count = std::min(max_count, get_late_burst_limit());
     const size_t count = std::min(max_count, static_cast<size_t>(tokens_));
     tokens_ -= static_cast<double>(count);
     return count;
@@ -66,6 +67,10 @@ class Pacer {
  private:
   // Without this allowance, every late wake-up of the event loop would lower the rate.
   static constexpr Duration kMaxLateness = 3ms;
+
+  // A turn of a saturated thread carries this rate, about 1 Mbit/s, if the receiver has asked for it. With
+  // fewer packets, a receiver would not measure enough to ever allow longer bursts.
+  static constexpr double kMinTurnRatePps = 100;
 
   // Bursts that leave together can meet in the buffer of a shared link. A policer would drop the later ones.
   static constexpr int kSharedLinkSlackDivisor = 4;
@@ -77,10 +82,16 @@ class Pacer {
     return time.time_since_epoch() + clock_offset_;
   }
 
+  [[nodiscard]] size_t get_late_burst_limit() const {
+    const double lateness_s = to_seconds(std::clamp<Duration>(lateness_, 0s, 1s));
+    return std::max(
+        {busy_burst_limit_.value_or(0), burst_packets_, static_cast<size_t>(kMinTurnRatePps * lateness_s)});
+  }
+
   void update_tokens(TimePoint now, Duration used_slack = {}) {
     const auto burst_packets = static_cast<double>(burst_packets_);
     const double late_packets =
-        busy_burst_limit_ ? std::min<double>(*busy_burst_limit_, rate_pps_ * to_seconds(lateness_)) : 0;
+        busy_burst_limit_ ? std::min<double>(get_late_burst_limit(), rate_pps_ * to_seconds(lateness_)) : 0;
     const double capacity =
         burst_packets + late_packets + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
     const double sending_time_s =

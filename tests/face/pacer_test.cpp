@@ -61,5 +61,14 @@ TEST(PacerTest, LateFaceOfABusyThreadKeepsItsRateUpToTheBurstLimit) {
   EXPECT_NEAR(count_packets(100, 4), 1000, 10);
 }
 
+TEST(PacerTest, LongWaitForATurnRaisesTheBurstLimit) {
+  Pacer pacer;
+  TimePoint now{100s};
+  pacer.set_rate(now, 1000, 2);
+  pacer.set_busy_burst_limit(2);
+  EXPECT_EQ(pacer.take_tokens(now += 10ms, 100, 10ms), 2);
+  EXPECT_EQ(pacer.take_tokens(now += 250ms, 100, 250ms), 25);
+}
+
 }  // namespace
 }  // namespace rankcast
