@@ -1,0 +1,91 @@
+# Where a router's CPU time goes
+
+Measured on real processes on loopback. Unless stated, each figure is one run on a Zen 5 virtual machine whose other cores were compiling.
+
+## The load generator
+
+The earlier one decoded and hashed everything, and scanned all consoles in each loop. The present one runs the real `FaceTable` ahead of the clock, and compares
+each slice with a pattern that fits the L2 cache. It serves 4 to 10 Gbit/s per core. It has no `Consumer`, so it cannot see a dependent combination, and declares no demand.
+Its first version let the TCP consoles bypass the port, where 3% of the consoles took 38% of the bytes.
+
+## The busiest router of a release
+
+One worker with 412 consoles, at 5.0 Gbit/s and 9.8 Gbit/s per core, which is 960 ns per slice. Bursts have 34 slices. The roofline for long bursts is
+15 Gbit/s per core, or 620 ns; it was measured on a slower machine, without the loopback's receive side.
+
+| Part | Share | ns per slice |
+|---|---|---|
+| `sendmmsg` | 22% | 210 |
+| Copy from memory, prefetch and checksums | 17% | 165 |
+| Repairs | 8% | 75 |
+| The protocol: feedback, loss reports, queues, `malloc` | 21% | 195 |
+| Deadlines and prefetching faces | 5% | 50 |
+| `recvmmsg`, sleeping and waking | 7% | 65 |
+| TCP and TLS, for 3% of the bytes | 12% | 115 |
+| The loopback's receive side, which a real router does not pay | 8% | 80 |
+
+Without the last row that is 1.4 times the roofline. Eight workers reach 7.0 per core on another, idle machine, where a saturated core gives 8.7.
+The goal of 8 for this load is missed there. Below a load of 50%, bursts do not grow, by design.
+
+## Why a release shows 1 to 4 Gbit/s per core
+
+`rankcast-testbed run` with 50 consoles of fibre and hotspot, two cold edge routers and a core router gives 3.4, for 0.4.0 and now. Its profile is flat. The
+figure is low because the routers are mostly idle, and an idle router pays per wake-up, with cold CPU caches:
+
+| Consoles of 5 to 50 Mbit/s on one worker | 4 | 15 | 30 | 100 | 200 |
+|---|---|---|---|---|---|
+| Gbit/s | 0.08 | 0.25 | 0.52 | 2.0 | 3.8 |
+| CPU | 6% | 7% | 17% | 31% | 41% |
+| Gbit/s per core | 1.2 | 3.5 | 3.1 | 6.7 | 9.1 |
+
+That is about a tenth of a core, plus one core per 11 Gbit/s. A router that sends 0.2 Gbit/s must therefore show about 2. The metric also counts the
+core routers and every router's ingest: the core router alone had 11% of the CPU time.
+
+| Variant in that scenario | Wake-ups per second of the two edges | Gbit/s per core |
+|---|---|---|
+| Unchanged | 920, 680 | 3.40 |
+| Bursts at least 20 ms apart | 750, 520 | 3.39 |
+| A slack of 3 ms for every timer | 290, 320 | 3.84 |
+| Both | 280, 320 | 3.99 |
+
+We had guessed that the cost is per burst. At this load it is per wake-up, about 80 µs, which is probably also why longer bursts under ordered service saved nothing.
+Neither variant is kept. They would save CPU time only while 80% of it is idle, and the full slack [costs drops](wake-ups.md) behind policers and shallow buffers.
+
+## TCP
+
+12 rate-limited TCP consoles of 412 took 27% of the profile. `SliceRateLimiter` released single slices, each with its own wake-up, TLS record, segment and
+acknowledgement. With bursts of 10 ms, `paced-tcp` went from 1.35 to 4.0 Gbit/s per core. That applies only to consoles with a rate limit; others already wrote long bursts.
+
+## Handshakes
+
+| One HMAC, ns | 1 thread | 4 threads |
+|---|---|---|
+| `HMAC()` | 1,810 | 7,030 |
+| A copy of a prepared `EVP_MAC_CTX` | 1,180 | 4,270; the reference counts are shared |
+| **One context per face table, with a new key each time** | 670 | 690 |
+| ... and the same key | 330 | 330 |
+
+The last row needs a restart without a key, which we did not want to assume of every OpenSSL 3. A `thread_local` context would need a destructor, which the client library must not have.
+
+On 8 idle cores with transfers of 36 Gbit/s, 20,000 handshakes per second lowered them to 4-9 Gbit/s before, and to 22-25 now (3 runs, with the other changes).
+p99 of the handshakes is 0.24 s. **Both goals, 10% and 0.1 s, are missed.** A handshake with its name still costs about 300 µs, two thirds of it in the
+kernel and 6% in OpenSSL: a console repeats its Hello every 1.5 ms, so about 25 arrive. Fewer Hellos would cost small fetches their factor of 2 in a loss burst.
+
+## Small objects
+
+One core serves 24,700 objects of 16 KiB per second, and 9,100 by name, as before. By name, a message has 1.3 slices and the router receives more packets than it sends slices.
+The redundant control packets of small fetches are the cost. It was not changed.
+
+## The disk tier
+
+| Check of a read | Gbit/s per core, `disk` case on tmpfs, 2 runs |
+|---|---|
+| SHA-256 | 5.6, 5.8 |
+| **SHA-256 once per run, then CRC-32C** | 10.4, 10.8 |
+
+A checksum in the index file would also speed up the first read. But it needs a new format, and would trust bytes that a crash or bad memory had damaged before
+they were written. The checksum in memory is always of bytes that had the signed hash, and fits the padding of an index entry. Damage that keeps it, one in 2^32,
+ends with the first mismatch report.
+
+An unpublish scanned the whole index, 0.4 s for 4 TiB, and then freed every generation of the content in one call. It now marks the content as withdrawn, and frees 512 generations
+per poll. The new pause is not measured. Narrowing a partly published content still visits all of its generations at once.
