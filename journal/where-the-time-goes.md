@@ -40,3 +40,29 @@ The worst 1% by `fair_stretch` ran on lagging machines: a median of 28 and 20 ms
 
 **Conclusion.** The machines were mostly idle, and the first run's last console was within 1.2 times its limit. Consoles mostly waited for each other, so the coordination had to change:
 see [ordered-service.md](ordered-service.md). In the second run, metered hotspots also carried 1.2 of 3.8 TB, although the ports were the bottleneck.
+
+## With ordered service and overflow (`e3f4739f`), simulated
+
+`write_release.py 32-cores`, seed 1, once, with `simulate --batch-input` and without payload bytes: 603 consoles fetch 240 MB through 12 ports of 850 Mbit/s. No fetch failed.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| First arrival to last console | 167 s | 163 s, pooled fair | 1.03 |
+| Mean fetch | 63.7 s | 54.4 s, ordered; equal shares need 78.8 s | **1.17** |
+| p99 of `pooled_stretch` | | | 1.18 |
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 24 s | 66 s | 95 s | |
+| First byte | 24 s | 66 s | 95 s | 0.14 / 0.92 s |
+| Half | 79 s | 122 s | 137 s | 47 / 85 s |
+| Installed | 103 s | 139 s | 168 s | 65 / 107 s |
+
+Up to the 90%, consoles received at the rate of their own links for 44% of their time, waited in their router's order for 30%, and were below their rate at a full port for 24%. Faults took 1.2%, and all else 1.1%.
+The ports were full for 86% of that time. Routers sent 1.089 bytes per content byte, 31% of the consoles' bytes came from other regions, and 16% crossed metered links.
+
+**Why the last were last.** Six of the last seven were `dsl` consoles. They arrived 55 s later than the mean, and their own links needed 29 s more.
+
+**What is left.** The 24% is service at less than a console's rate, which the ordered schedule hardly has. The consoles with 130 to 300 Mbit/s are furthest from their limit, at 1.56 times; `tcp` has 1.26, `cable` 1.24, `dual` 1.15 and `dsl` 1.02.
+
+Just before overflow existed, ordering made a skewed crowd's tail worse. On a quarter of the consoles with 60 MB, the last one needed 72 s (simulated), against 53 s with the equal shares of 0.4.0 (real processes, invalid by lag) and a limit of 41 s.

@@ -47,6 +47,7 @@ Result<> Simulation::run_setup() {
 
   for (SimulatedDaemon& daemon : daemons_) daemon.record_metrics();
   update_link_totals();
+  take_origin_bytes();
   context_.time_zero = get_network().get_time();
   get_network().start_measurement();
   schedule_faults(list_fault_events(*context_.scenario));
@@ -138,6 +139,8 @@ void Simulation::schedule_workload() {
 void Simulation::record_samples() {
   if (has_ended_) return;
   for (SimulatedDaemon& daemon : daemons_) daemon.record_metrics();
+  record_.series.add_value(Series::kOriginBytesSent, context_.get_time_s(),
+                           static_cast<double>(take_origin_bytes()));
   uint64_t active_bytes = 0;
   for (SimulatedClient* client : active_clients_) {
     client->record_counters(get_network().get_time());
@@ -158,6 +161,20 @@ void Simulation::record_samples() {
   }
   get_network().schedule_action(get_network().get_time() + from_seconds(kSeriesIntervalS),
                                 [this] { record_samples(); });
+}
+
+uint64_t Simulation::take_origin_bytes() {
+  const Scenario& scenario = *context_.scenario;
+  uint64_t total_bytes = 0;
+  for (size_t host_index = 0; host_index < daemons_.size(); ++host_index) {
+    if (scenario.hosts[host_index].role != HostRole::kOrigin) continue;
+    for (const size_t index : scenario.list_host_links(host_index)) {
+      const Direction direction =
+          scenario.links[index].upstream_host_index == host_index ? Direction::kDownlink : Direction::kUplink;
+      total_bytes += get_network().get_link_model(to_link_id(index), direction).get_counters().bytes_sent;
+    }
+  }
+  return total_bytes - std::exchange(origin_bytes_, total_bytes);
 }
 
 void Simulation::collect_finished_publishes() {

@@ -45,6 +45,9 @@ class Simulation {
   void apply_host_fault(const Fault& fault, size_t host_index, bool is_active);
   void apply_link_fault(const Fault& fault, const LinkDirection& target, bool is_active);
   void record_samples();
+
+  /// Returns the IP bytes that the origins have sent since the last call.
+  uint64_t take_origin_bytes();
   void collect_finished_publishes();
   bool is_workload_finished();
 
@@ -64,6 +67,7 @@ class Simulation {
   std::vector<size_t> published_counts_;  ///< By content.
   size_t finished_publish_count_ = 0;
   size_t first_unfinished_client_index_ = 0;
+  uint64_t origin_bytes_ = 0;
   bool has_ended_ = false;
 };
 

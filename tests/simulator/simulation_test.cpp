@@ -47,6 +47,19 @@ TEST(SimulationTest, OneSeedGivesOneTraceWithAnyThreadCount) {
   EXPECT_NE(simulate_scenario(run.scenario)->notes, run.record.notes);
 }
 
+TEST(SimulationTest, TheSeriesHasTheBytesOfTheOrigins) {
+  const SimulatedRun run = simulate_release({});
+  double expected_bytes = 0;
+  for (const NodeRecord& node : run.record.nodes) {
+    if (run.scenario.hosts[node.node_index].role == HostRole::kOrigin)
+      expected_bytes += static_cast<double>(node.bytes_sent);
+  }
+  for (const double byte_count : run.record.series.get_values(Series::kOriginBytesSent))
+    expected_bytes -= byte_count;
+  EXPECT_EQ(expected_bytes, 0);
+  EXPECT_THAT(run.summary, HasSubstr("origins' bytes sent"));
+}
+
 TEST(SimulationTest, ParallelDistributionToManyHostsKeepsTheTrace) {
   const ScenarioText text{.client_keys = "count = 300", .content_keys = "size_bytes = 20_000"};
   EXPECT_EQ(simulate_release(text, {.thread_count = 3}).summary, simulate_release(text).summary);
