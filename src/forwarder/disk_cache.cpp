@@ -65,6 +65,7 @@ DiskCache::DiskCache(const DiskCacheOptions& options, ContentStore& store, uint6
       index_charge_(store.get_budget().charge_bytes(slot_count_ * kIndexBytesPerSlot)),
       index_(store.get_readers(), seed) {
   index_.reserve_entries(slot_count_);
+  unerased_slots_.reserve(slot_count_);
 }
 
 uint64_t DiskCache::get_min_cache_size(const DiskCacheOptions& options) {
