@@ -8,7 +8,7 @@ Expected: `drain` ends within 8 s, because each router responds over UDP. CONTRO
 
 import time
 
-from harness import NETWORK_KEY_ARGUMENTS, report_result, require_condition, run_tool
+from harness import NETWORK_KEY_ARGUMENTS, report_result, require_condition, require_trigger, run_tool
 from operations import get_status, run_rankcast, start_fetch, wait_until_ready
 from studio import IS_CONTROL, Studio, generate_bytes, get_name
 
@@ -37,7 +37,9 @@ fetch = start_fetch(network.binary, [f"{','.join(map(str, routers))},source={CON
 time.sleep(PRELOAD_DURATION_S)
 run_tool("tc qdisc del dev lo root")
 client_counts = [get_status(router)["face_count"] - len(studio.origins) for router in routers]
-require_condition(client_counts == [1, 0, 0, 0], f"the routers have {client_counts} clients")
+require_condition(client_counts[0] == 1, f"the routers have {client_counts} clients")
+# Probes start at random times. If the preload ends during one, that face stays open, and replaces the first.
+require_trigger(client_counts == [1, 0, 0, 0], f"the preload ended during a probe: {client_counts} clients")
 drain = run_rankcast(network.binary, "drain", "--router", routers[0], *NETWORK_KEY_ARGUMENTS, "--timeout", 30)
 require_condition(fetch.process.poll() is None, "the console has ended its wait")
 report_result(drain.exit_code == 0 and drain.elapsed_s <= MAX_DRAIN_DURATION_S,
