@@ -8,7 +8,7 @@ namespace {
 constexpr double kSampleSeconds = to_seconds(kPortSampleInterval);
 
 /// Served consoles then get nearly their link rates, and can replace one that finishes at once.
-constexpr double kMinLoad = 0.99;
+constexpr double kMinLoad = 1.15;
 
 /// With less demand over the goodput, ordering gains nothing.
 constexpr double kMinCongestedLoad = 1.5;
@@ -41,7 +41,7 @@ constexpr double kMaxShortfallSeconds = 0.7;
 constexpr Duration kMinSuccessfulDuration = 20s;
 
 /// At the lowest load, the capacity follows a lower rate with this delay.
-constexpr double kCapacityMemorySeconds = 1e9;
+constexpr double kCapacityMemorySeconds = 10;
 
 /// A higher capacity means that the port has recovered, or that a new console does not cross the bottleneck.
 constexpr double kMaxCapacityGrowth = 1.2;

@@ -44,7 +44,6 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
   for (auto& [fetch_id, console] : consoles_) {
     console.face_count = 0;
     console.demand_rate = 0;
-    console.recent_goodput /= 2;
     console.mean_goodput *= 1 - kGoodputWeight;
   }
   undeclared_fetches_.clear();
@@ -77,7 +76,6 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
     demand.face_rate_bps += report.demand->face_rate_bps;
     demand.remaining_bytes = std::min(demand.remaining_bytes, report.demand->remaining_bytes);
   }
-  console.recent_goodput += report.goodput / 2;
   console.mean_goodput += kGoodputWeight * report.goodput;
   console.delivered_bytes += report.goodput * interval_s;
   const double free_rate = to_byte_rate(report.demand->free_rate_bps);

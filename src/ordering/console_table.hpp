@@ -24,9 +24,8 @@ struct Console {
   // ConsoleTable sets these.
   ServiceDemand demand;  ///< `face_rate_bps` is the sum over the faces.
   size_t face_count = 0;
-  double demand_rate = 0;     ///< What it takes of the port if it is served.
-  double recent_goodput = 0;  ///< Over about two samples.
-  double mean_goodput = 0;    ///< Over about one probe period.
+  double demand_rate = 0;   ///< What it takes of the port if it is served.
+  double mean_goodput = 0;  ///< Over about one probe period.
   double delivered_bytes = 0;
 
   // DeadlineTracker sets these, except for the rate and the weight of `fetch`.
@@ -38,7 +37,6 @@ struct Console {
   // admit_consoles() sets these.
   bool is_urgent = false;
   TimePoint admission_time;
-  double rate_limit = INFINITY;
   ServiceStatus status;
 
   [[nodiscard]] double get_remaining_bytes() const { return static_cast<double>(demand.remaining_bytes); }

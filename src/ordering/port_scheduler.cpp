@@ -43,7 +43,7 @@ FaceGrant PortScheduler::get_grant(const FaceReport& report) const {
   const double limit = status_.waiting_count > 0 ? deadlines_.get_fair_rate() : INFINITY;
   const Console* console = table_.find_console(report);
   if (console == nullptr) return {.rate_limit = limit};
-  return {console->status, console->status.state == ServiceState::kServed ? console->rate_limit : limit};
+  return {console->status, console->status.state == ServiceState::kServed ? INFINITY : limit};
 }
 
 // The last worker of a round updates the schedule, so no other one waits for the mutex.

@@ -24,11 +24,6 @@ constexpr double kIdlePathFraction = 0.25;
 constexpr Duration kSettlingTime = 2500ms;
 constexpr double kMaxLevelRatio = 2;
 
-constexpr double kShortFraction = 0.9;
-constexpr double kDesign = 1;
-constexpr double kHeadroom = 1.05;
-constexpr double kSettleSeconds = 1;
-
 struct Turn {
   Console* console = nullptr;
   double service_time_s = 0;
@@ -61,10 +56,7 @@ double compute_served_level(std::span<const Turn> turns) {
   return square_sum / sum;
 }
 
-double estimate_demand_rate(TimePoint now, const Console& console, double served_level, bool is_short) {
-  if (kDesign >= 1 && (kDesign == 1 || is_short) &&
-      to_seconds(now - console.admission_time) >= kSettleSeconds)
-    return std::min(console.demand_rate, kHeadroom * console.recent_goodput);
+double estimate_demand_rate(TimePoint now, const Console& console, double served_level) {
   const double max_rate = kMaxLevelRatio * console.mean_goodput;
   const bool has_other_limit = now >= console.admission_time + kSettlingTime && max_rate < served_level;
   return has_other_limit ? std::min(console.demand_rate, max_rate) : console.demand_rate;
@@ -84,9 +76,6 @@ void admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& 
   }
   std::ranges::stable_sort(turns, {}, &Turn::get_order);
   const double served_level = compute_served_level(turns);
-  double recent_goodput = 0;
-  for (const Turn& turn : turns) recent_goodput += turn.console->recent_goodput;
-  const bool is_short = recent_goodput < kShortFraction * limits.capacity;
   double free_rate = limits.admitted_rate;
   double idle_path_rate = kIdlePathFraction * limits.capacity;
   double served_bytes = 0;
@@ -97,11 +86,8 @@ void admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& 
     double& budget = console.demand.is_path_idle && idle_path_rate > 0 ? idle_path_rate : free_rate;
     if (console.is_urgent || budget > 0) {
       if (console.status.state != ServiceState::kServed) console.admission_time = now;
-      console.rate_limit =
-          kDesign == 1 && !console.is_urgent ? std::max(budget, limits.capacity / 100) : INFINITY;
       // Its successor starts while it finishes.
-      if (turn.service_time_s > kRampSeconds)
-        budget -= estimate_demand_rate(now, console, served_level, is_short);
+      if (turn.service_time_s > kRampSeconds) budget -= estimate_demand_rate(now, console, served_level);
       served_bytes += port_bytes;
       console.status = {ServiceState::kServed, {}, to_service_duration(turn.service_time_s)};
       continue;
