@@ -37,8 +37,9 @@ constexpr double kDipWeight = 0.3;
 constexpr double kMaxLoad = 2;
 constexpr double kMaxShortfallSeconds = 0.7;
 
-/// An attempt that has lasted this long makes the next one immediate.
-constexpr Duration kMinSuccessfulDuration = 20s;
+// Each such time at a low load offsets one failed attempt, because ports change and dips occur by chance.
+constexpr double kSuccessSeconds = 6;
+constexpr double kMaxSuccessCount = 2;
 
 /// At the lowest load, the capacity follows a lower rate with this delay.
 constexpr double kCapacityMemorySeconds = 10;
@@ -82,7 +83,6 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   const bool is_steady = std::abs(other_rate - capacity) < kRateTolerance * capacity;
   is_ordering_ = congested_count_ >= kSamplesPerPeriod && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
-  start_time_ = now;
   min_capacity_ = capacity;
   is_confirmed_ = false;
   confirming_count_ = 0;
@@ -110,7 +110,8 @@ void AdmissionController::check_attempt(TimePoint now, const PortSample& sample)
   const bool is_load_low = load_ <= std::max(kMinCongestedLoad, sample.demand_rate / get_capacity() / 3);
   confirming_count_ = is_load_low && shortfall_ < 0 ? confirming_count_ + 1 : 0;
   is_confirmed_ |= confirming_count_ > kSamplesPerPeriod;
-  if (now >= start_time_ + kMinSuccessfulDuration) failure_count_ = 0;
+  if (load_ <= kMinCongestedLoad && shortfall_ < 0)
+    failure_count_ = std::max(-kMaxSuccessCount, failure_count_ - (kSampleSeconds / kSuccessSeconds));
   if (load_ > kMaxLoad && shortfall_ > 0) shortfall_time_s_ += kSampleSeconds;
   if (load_ <= kMinLoad) shortfall_time_s_ = 0;
   min_capacity_ = std::min(min_capacity_, get_capacity());
@@ -121,9 +122,9 @@ void AdmissionController::check_attempt(TimePoint now, const PortSample& sample)
   congested_count_ = 0;
   const bool has_demand_remained = sample.demand_rate > kMinCongestedLoad * get_goodput();
   if (shortfall_ <= 0 || !has_demand_remained) return;
-  // After a confirmed attempt, the capacity has probably fallen.
-  if (failure_count_++ > 0 || !is_confirmed_)
-    retry_time_ = now + apply_doublings(kInitialRetryDelay, failure_count_ - 1, kMaxRetryDoublings);
+  if (++failure_count_ > 0.5)
+    retry_time_ =
+        now + apply_doublings(kInitialRetryDelay, std::lround(failure_count_) - 1, kMaxRetryDoublings);
 }
 
 }  // namespace rankcast

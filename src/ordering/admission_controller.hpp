@@ -48,8 +48,7 @@ class AdmissionController {
   bool is_confirmed_ = false;   // This attempt has kept the port full at a low load.
   size_t congested_count_ = 0;  // Consecutive samples, like `confirming_count_`.
   size_t confirming_count_ = 0;
-  int failure_count_ = 0;  // Consecutive attempts that have ended with a shortfall.
-  TimePoint start_time_;
+  double failure_count_ = 0;  // Attempts that have ended with a shortfall, less the successes.
   TimePoint retry_time_ = TimePoint::min();
 };
 

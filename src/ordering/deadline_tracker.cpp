@@ -45,7 +45,7 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
   EqualShareModel model(std::move(fetches), capacity);
   fair_rate_ = model.compute_fair_rate();
   const double now_s = to_seconds(now.time_since_epoch());
-  for (Console* console : new_consoles) add_to_model(now_s, *console);
+  add_to_model(now_s, new_consoles, table.get_consoles().size());
   model.advance_time(interval_s);
   if (now < projection_time_ + kProbePeriod) return;
   projection_time_ = now;
@@ -57,13 +57,30 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
 }
 
 // The order follows the start of the fetch, so neither a slow handshake nor a change of router costs a turn.
-void DeadlineTracker::add_to_model(double now_s, Console& console) const {
-  VirtualFetch& fetch = console.fetch;
-  const double rate = std::min(fair_rate_, fetch.max_rate);
-  const double credit_bytes = to_seconds(console.demand.age) * rate;
-  fetch.remaining_bytes =
-      std::clamp(static_cast<double>(console.demand.total_bytes) - credit_bytes, 0.0, fetch.remaining_bytes);
-  console.deadline_s = now_s + (fetch.remaining_bytes / rate);
+void DeadlineTracker::add_to_model(double now_s, std::span<Console* const> consoles,
+                                   size_t total_count) const {
+  const auto get_rate = [this](const Console* console) {
+    return std::min(fair_rate_, console->fetch.max_rate);
+  };
+  const auto get_debt_bytes = [&](const Console* console) {
+    const double credit_bytes = to_seconds(console->demand.age) * get_rate(console);
+    return console->fetch.remaining_bytes -
+           std::clamp(static_cast<double>(console->demand.total_bytes) - credit_bytes, 0.0,
+                      console->fetch.remaining_bytes);
+  };
+  // A new model, as after a restart, lacks the finished consoles whose leads have caused the debts. Only the
+  // differences between the debts can be repaid.
+  double debt_sum_bytes = 0;
+  double remainder_sum_bytes = 1;
+  for (const Console* console : consoles) {
+    debt_sum_bytes += console->fetch.weight * get_debt_bytes(console);
+    remainder_sum_bytes += console->fetch.weight * (console->fetch.remaining_bytes - get_debt_bytes(console));
+  }
+  const double scale = consoles.size() == total_count ? 1 + (debt_sum_bytes / remainder_sum_bytes) : 1;
+  for (Console* console : consoles) {
+    console->fetch.remaining_bytes = scale * (console->fetch.remaining_bytes - get_debt_bytes(console));
+    console->deadline_s = now_s + (console->fetch.remaining_bytes / get_rate(console));
+  }
 }
 
 void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) const {
