@@ -12,6 +12,15 @@ namespace {
 constexpr Duration kEstimateInterval = 5s;
 constexpr Duration kEstimateTolerance = 1s;
 
+/// The queue of a face that the port limits is never empty. Behind a slow uplink, it empties after each
+/// generation.
+constexpr double kMinBacklogFraction = 0.8;
+
+constexpr size_t kMaxIdleReportCount = 4 * kSamplesPerPeriod;
+
+/// A fetch starts with a message. These checks in each round find the faces that request data without one.
+constexpr size_t kIdleCheckCount = 128;
+
 TimePoint get_next_report_time(TimePoint now) {
   return TimePoint((get_sample_round(now) + 1) * kPortSampleInterval);
 }
@@ -31,9 +40,34 @@ void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
   next_report_time_ = get_next_report_time(now);
 }
 
-void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.erase(face_id); }
+void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  clients_.erase(face_id);
+  idle_faces_.erase(face_id);
+}
+
+void ServiceAgent::activate_face(FaceId face_id) {
+  if (idle_faces_.erase(face_id) > 0) clients_[face_id] = {.counts = faces_->get_answer_counts(face_id)};
+}
+
+void ServiceAgent::update_idle_faces() {
+  for (size_t count = std::min(kIdleCheckCount, idle_faces_.size()); count > 0; --count) {
+    auto entry = idle_faces_.upper_bound(checked_face_id_);
+    if (entry == idle_faces_.end()) entry = idle_faces_.begin();
+    checked_face_id_ = entry->first;
+    if (faces_->get_answer_counts(entry->first).sent_slice_count != entry->second)
+      activate_face(entry->first);
+  }
+  std::erase_if(clients_, [this](const auto& entry) {
+    const auto& [face_id, client] = entry;
+    if (client.idle_count < kMaxIdleReportCount) return false;
+    idle_faces_[face_id] = client.counts.sent_slice_count;
+    faces_->set_send_rate_limit(face_id, INFINITY);
+    return true;
+  });
+}
 
 void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
+  activate_face(face_id);
   if (channel != MessageChannel::kService) return;
   const auto entry = clients_.find(face_id);
   const std::optional<ServiceMessage> fields = parse_service_message(message);
@@ -47,6 +81,7 @@ void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel 
 
 TimePoint ServiceAgent::poll(TimePoint now) {
   if (now < next_report_time_) return next_report_time_;
+  update_idle_faces();
   std::vector<FaceReport> reports;
   reports.reserve(clients_.size());
   for (auto& [face_id, client] : clients_) reports.push_back(make_report(now, face_id, client));
@@ -55,7 +90,7 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   for (auto grant = grants.begin(); auto& [face_id, client] : clients_)
     apply_grant(now, face_id, client, *grant++);
   report_time_ = now;
-  next_report_time_ = clients_.empty() ? kNoDeadline : get_next_report_time(now);
+  next_report_time_ = clients_.empty() && idle_faces_.empty() ? kNoDeadline : get_next_report_time(now);
   return next_report_time_;
 }
 
@@ -65,6 +100,8 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
     return static_cast<double>(slice_count * kSliceBytes) /
            to_seconds(std::max(now - report_time_, kPortSampleInterval / 2));
   };
+  const bool is_idle = !client.demand && client.counts.sent_slice_count == previous.sent_slice_count;
+  client.idle_count = is_idle ? client.idle_count + 1 : 0;
   const bool is_backlogged = client.counts.queued_slice_count > 0;
   client.backlog_fraction =
       client.status.state == ServiceState::kWaiting
@@ -74,7 +111,7 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
   FaceReport report{.demand = client.demand,
                     .goodput = to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
                     .loss_rate = loss_rate,
-                    .is_backlogged = client.backlog_fraction > 0.5};
+                    .is_backlogged = client.backlog_fraction > kMinBacklogFraction};
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;

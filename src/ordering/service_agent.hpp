@@ -25,18 +25,26 @@ class ServiceAgent final : private FaceListener {
     double backlog_fraction = 1;          ///< Of the recent reports.
     ServiceStatus status;                 ///< As last sent.
     TimePoint status_time;
+    size_t idle_count = 0;  ///< Consecutive reports without a demand and without Data.
   };
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
+  void activate_face(FaceId face_id);
+  void update_idle_faces();
   FaceReport make_report(TimePoint now, FaceId face_id, Client& client) const;
   void apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant);
 
   FaceTable* faces_;
   PortScheduler* scheduler_;
   std::map<FaceId, Client> clients_;
+
+  // Preloaded consoles can wait in their thousands, so idle faces are in no report. The value is the sent
+  // count.
+  std::map<FaceId, uint64_t> idle_faces_;
+  FaceId checked_face_id_{};
   TimePoint report_time_;
   TimePoint next_report_time_ = kNoDeadline;
 };

@@ -24,8 +24,6 @@ constexpr double kIdlePathFraction = 0.25;
 constexpr Duration kSettlingTime = 2500ms;
 constexpr double kMaxLevelRatio = 2;
 
-constexpr double kSlack = 0;
-
 struct Turn {
   Console* console = nullptr;
   double service_time_s = 0;
@@ -39,8 +37,7 @@ Turn make_turn(double now_s, double capacity, Console& console) {
   const double service_time_s =
       console.get_remaining_bytes() / std::min(console.fetch.max_rate, capacity / console.fetch.weight);
   const double horizon_s = console.deadline_s - now_s;
-  const double laxity_s =
-      horizon_s + (kSlack * (horizon_s + to_seconds(console.demand.age))) - service_time_s - kRampSeconds;
+  const double laxity_s = horizon_s - service_time_s - kRampSeconds;
   console.is_urgent =
       laxity_s <= (console.is_urgent ? kMinWaitSeconds + (kUrgencyHysteresis * horizon_s) : 0);
   const bool is_served = console.status.state == ServiceState::kServed;
