@@ -17,6 +17,8 @@ so its rates are in the sender's seconds too. With equal clocks nothing is corre
 | A group, 1% or 10% off | 0.31 | 1.00 |
 | 20 to 200 ppm, with an uplink that TCP fills | 0.92 | 0.92 |
 
+On real processes, a link of 50 Mbit/s carried 47.5 Mbit/s with a console 8% fast, 47.9 with a router 8% slow, and 46.8 with correct clocks (one run on a busy machine). 0.4.0 kept 3.
+
 Bounding the queue by the increase of the round-trip time was not built. It would leave the probes, which compare delays 100 ms apart, with an error of up to 10 ms.
 
 ## What failed

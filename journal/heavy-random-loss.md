@@ -30,7 +30,7 @@ With the kept design, 12 to 17% loss leaves at least 0.96. Two seconds after 30%
 
 | Whole fetches, one seed | 0.4.0 | Now |
 |---|---|---|
-| 36 consoles with two links, 20% loss at their ports: median stretch | 5.4 | 1.27 |
+| 36 consoles with two links, 20% loss at their ports: median stretch | 5.4 | 1.25 |
 | 8 edges behind a parent with 30% loss | Most fetches fail | p95 stretch 1.06 |
 
 **Open.** Heavy loss makes each baseline withhold up to half of the rate for 130 ms, which costs up to 7% of a shared link.

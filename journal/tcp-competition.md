@@ -4,6 +4,30 @@
 or a router's uplink, beside the kernel's TCP on seeded links. A link is *starved* below 0.7 times the smaller of an equal share and what a BBR flow gets in the console's place. It is *excessive* if TCP loses
 over 2 shares without random loss. Figures are measured on real processes unless they say simulated.
 
+## Result
+
+`run_links --max-mbps 200 --seeds 101 ... 148`, one run per cell, on links that were not used for tuning. The machine was busy, and the emulator was late in about a fifth of the runs.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Starved links, of 48 | 11 | 1 |
+| Lowest share | 0.00 | 0.63, on a cellular link where BBR gets 0.95 |
+| Beside one BBR download in a FIFO of over 90 ms | 0.25 to 0.69 | 0.83 to 0.84 |
+| Excessive links | 4 | 6 |
+| Most shares that TCP loses | 4.2 | 3.5 |
+
+Of six more links of 470 to 890 Mbit/s, one was starved: 0.62 shares beside one BBR flow behind PIE, where BBR gets 0.90. We did not trace it. On the tuning seeds 1 to 32, 0.4.0 starved on 10 links,
+and TCP lost up to 7 shares in both versions.
+
+The simulated sweeps changed little (`sweep_sharing.py`, 16 seeds from 9001; the new build has the other changes of its day too):
+
+| | 0.4.0 | Now |
+|---|---|---|
+| `mixed`: median p99; seeds above 1.25 | 1.28; 9 | 1.21; 6 |
+| `mixed`: seeds that send over 2% too much | 11 | 14 |
+| `competition`: lowest and highest share of a console | 0.15, 1.5 | 0.40, 3.2 |
+| `slow-port`: seeds above 5% drops; slowest recovery | 3; 3.5 s | 3; 7 s |
+
 ## What a face can observe
 
 A console ran at a fixed 37% of the link beside 1 or 2 flows, and at 22% beside 4 or 8, on 55 links of 8 to 100 Mbit/s, 10 to 150 ms, FIFO, CoDel and PIE. The last two columns are the flow counts that the growth of
@@ -44,6 +68,8 @@ Simulated, 24 seeded links per class. Cells are the lowest share, and the links 
 - Capping the rate at 1.2 times the estimate lowered the excessive links beside CUBIC from 11 to 7. The delay law had taken what each loss released.
 - Loss events alone took one CUBIC flow for five, because a face that has yielded sees each event with few packets; it stayed at 0.22 of the link. A narrower limit on the range cured that but made 13 links excessive.
   The count is now at most twice that from the growth (9 excessive).
+- Four consoles on different links, each beside BBR, still had a `fair_stretch` of 1.64 (simulated; 8.0 in 0.4.0). Starved faces all have a flat signature, so they formed a group, and each waited for the others' mean.
+  A face now ignores its hint if the pauses show no more than its own share, and then corrects its rate in one step: 1.43.
 - The members of unconnected routers take each other for BBR. A count that grows with the square of the loss above 11% keeps their drops at 23% (17% in 0.4.0, 28% with a fixed count).
 
 ## Not built

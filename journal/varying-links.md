@@ -17,3 +17,6 @@ This is a real trade-off. The queue grows by far more than the target, because a
 
 The variation is the mean slope of the delay over 100 ms, outside the probes, less the jitter. The dispersion would be more direct, but jitter makes it useless at that time scale. A threshold of 4% leaves
 constant links, jitter, stalls and groups with their median queue. At 2%, groups behind CoDel rose from 13 to 18 ms. Twice the gain gave 0.84.
+
+One slow group still raised its own p95 queue from 47 to 120 ms, because its oscillation looked like variation. A slope now counts only if the dispersion varies too. And a varying link can pass for a competitor, whose
+rate cap then gave a stretch of 1.41 in 1 of 5 seeds, so the cap does not apply there. Whole fetches have a median stretch of 1.20 to 1.24 (1.9 to 2.0 in 0.4.0).

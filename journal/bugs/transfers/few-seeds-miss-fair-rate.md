@@ -20,3 +20,5 @@ The case runs the first two, which are the largest deviations.
 **Cause.** We traced none of these seeds. In the first test no pause empties the queue, because the routers probe at different times. The second resembles the [slow climb of the loss law](../../failed-seeds.md#the-loss-law-did-not-climb).
 
 **No fix was built.** The faces are slow, but none stops. Each remedy is a change of the controller, which changes the traces of all fetches and needs the sweeps of shared links again.
+
+**In 0.5.0**, after the repairs of [heavy loss](../../heavy-random-loss.md) and [competition](../../tcp-competition.md), the first test passes all 20 seeds, and the second fails 1, with 12% of the link. The others were not counted again.
