@@ -14,8 +14,8 @@ constexpr Duration kMaxTrialDuration = 2s;
 /// A new face reaches this part of its link's rate within a few rounds, unless the link is shared.
 constexpr double kFullLinkFraction = 0.85;
 
-/// A path asks other routers about this often in one wait, which bounds its control traffic.
-constexpr int kQueryCountPerWait = 4;
+/// A query disturbs the order of both routers, and finds only one that has recovered or run out of consoles.
+constexpr Duration kQueryInterval = 30s;
 
 }  // namespace
 
@@ -76,8 +76,12 @@ std::optional<bool> EndpointMover::judge_candidate(TimePoint now, const Endpoint
   if (candidate.is_draining() || candidate.face.status.is_quarantined ||
       candidate.face.rate_limit_pps < kMinFaceRatePps)
     return false;
-  if (is_waiting(candidate))
-    return is_waiting(source) && get_start_time(candidate) + kMoveDuration < get_start_time(source);
+  if (is_waiting(candidate)) {
+    // The estimates of two routers differ by a part of the wait.
+    const TimePoint start_time = get_start_time(candidate);
+    const Duration margin = is_offered_ ? kMoveDuration : std::max(kMoveDuration, (start_time - now) / 2);
+    return is_waiting(source) && start_time + margin < get_start_time(source);
+  }
   const FaceInfo& face = table_->get_face(candidate);
   const Duration age = now - candidate.open_time - (kConnectRoundTrips * face.min_rtt);
   // An overloaded router serves a new face until it has decided on its turn, or if it shares its port
@@ -98,7 +102,9 @@ std::optional<bool> EndpointMover::judge_candidate(TimePoint now, const Endpoint
 void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, double rate_limit_pps) {
   if (meter_->finish_round(now, rate_limit_pps)) meter_->start_round(now);
   const Endpoint* source = table_->find_endpoint(source_path_);
-  if (source == nullptr || !source->is_open()) {
+  const bool is_second =
+      !is_offered_ && may_wait_at_all() && table_->list_endpoints(&Endpoint::is_open).size() == 2;
+  if (source == nullptr || !source->is_open() || is_second) {
     table_->set_state(now, candidate, EndpointState::kActive);
     return;
   }
@@ -110,10 +116,23 @@ void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, d
   if (candidate.get_tier() <= source->get_tier()) table_->set_home(candidate);
 }
 
+bool EndpointMover::may_wait_at_all() const {
+  const std::vector<const Endpoint*> open = table_->list_endpoints(&Endpoint::is_open);
+  return open.size() <= kMaxPathRouterCount && std::ranges::all_of(open, [this](const Endpoint* endpoint) {
+           return endpoint->is_listed && endpoint->get_tier() == Endpoint::Tier{} &&
+                  table_->get_face(*endpoint).state == FaceState::kUp;
+         });
+}
+
 void EndpointMover::close_waiting_endpoints(TimePoint now) {
   const std::vector<const Endpoint*> waiting =
       table_->list_endpoints(std::bind_front(&EndpointMover::is_waiting, this));
   if (waiting.empty()) return;
+  if (may_wait_at_all()) {
+    for (const Endpoint* endpoint : table_->list_endpoints(&Endpoint::is_open))
+      table_->set_state(now, *endpoint, EndpointState::kActive);
+    return;
+  }
   const bool is_served = std::ranges::any_of(table_->get_endpoints(), [&](const Endpoint& endpoint) {
     return endpoint.state == EndpointState::kActive && !is_waiting(endpoint) &&
            now < endpoint.progress_time + kPathIdleTime;
@@ -142,17 +161,16 @@ void EndpointMover::close_waiting_endpoints(TimePoint now) {
 }
 
 void EndpointMover::query_other_router(TimePoint now, const Endpoint& current) {
-  const Duration wait = table_->get_face(current).service.start_time - now;
-  const TimePoint next_time =
-      now +
-      add_jitter(current.is_draining() ? kMoveDuration : std::max(kMoveDuration, wait / kQueryCountPerWait),
-                 *random_);
-  if (!query_time_) query_time_ = now + add_jitter(kMoveDuration, *random_);
-  if (current.is_draining()) query_time_ = std::min(*query_time_, next_time);
-  if (now < *query_time_ || table_->find_endpoint(EndpointState::kCandidate) != nullptr ||
-      get_start_time(current) <= now + (2 * kMoveDuration))
+  const std::vector<const Endpoint*> open = table_->list_endpoints(&Endpoint::is_open);
+  const auto sample_query_time = [&](bool is_urgent) {
+    return now + add_jitter(is_urgent ? kMoveDuration : kQueryInterval, *random_);
+  };
+  if (!query_time_) query_time_ = sample_query_time(open.size() == 1);
+  if (current.is_draining()) query_time_ = std::min(*query_time_, sample_query_time(/*is_urgent=*/true));
+  if (now < *query_time_ || get_start_time(current) <= now + (2 * kMoveDuration) ||
+      !std::ranges::all_of(open, [this](const Endpoint* endpoint) { return is_waiting(*endpoint); }))
     return;
-  query_time_ = next_time;
+  query_time_ = sample_query_time(current.is_draining());
   std::vector<const Endpoint*> candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
     return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.is_tcp() == current.is_tcp() &&
            !endpoint.is_draining() && (current.is_draining() || (endpoint.is_listed && !endpoint.is_remote));

@@ -33,7 +33,12 @@ class EndpointMover {
   std::optional<bool> judge_candidate(TimePoint now, const Endpoint& source, const Endpoint& candidate);
   void update_candidate(TimePoint now, const Endpoint& candidate, double rate_limit_pps);
 
-  /// Leaves the waiting endpoint with the earliest turn open, or none if another endpoint delivers.
+  /// Returns whether all open endpoints are listed and equally good. Such routers may make no offers, and
+  /// their ports stay full if their consoles wait at two of them.
+  [[nodiscard]] bool may_wait_at_all() const;
+
+  /// Unless may_wait_at_all(), leaves the waiting endpoint with the earliest turn open, or none if another
+  /// endpoint delivers.
   void close_waiting_endpoints(TimePoint now);
 
   /// Asks a router that makes no offers, or one that replaces a draining router, for its turn.
