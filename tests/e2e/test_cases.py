@@ -13,6 +13,9 @@ from harness.processes import has_sanitizer
 CASES_DIRECTORY = Path(__file__).resolve().parent / "cases"
 EXIT_PASSED, EXIT_FAULT, EXIT_SKIPPED = 0, 1, 77
 REQUIRED_DEVICES = {"/dev/loop-control": r"Volume|mount_xfs|loop", "/dev/fuse": r"exfat|ntfs|bindfs"}
+# These pin their processes, or compare times that a concurrent case can double.
+EXCLUSIVE_CASES = {"small_fetch_exceeds_factor_two_in_burst_loss", "starved_host_delays_waiting_consoles",
+                   "tcp_crowd_never_reconnects_after_pause", "kernel_tcp_starves_console"}
 
 
 class FaultDetected(AssertionError):
@@ -37,7 +40,7 @@ def make_parameter(path):
     for variable in sorted(list_requirements(path)):
         marks.append(pytest.mark.skipif(variable not in os.environ, reason=f"needs {variable}"))
         marks.append(pytest.mark.has_requirement)
-    if "sched_setaffinity" in path.read_text():
+    if path.stem in EXCLUSIVE_CASES:
         marks.append(pytest.mark.exclusive)
     for device, pattern in REQUIRED_DEVICES.items():
         if re.search(pattern, path.read_text()):
