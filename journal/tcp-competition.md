@@ -6,7 +6,7 @@ over 2 shares without random loss. Figures are measured on real processes unless
 
 ## Result
 
-`run_links --max-mbps 200 --seeds 101 ... 148`, one run per cell, on links that were not used for tuning. The machine was busy, and the emulator was late in about a fifth of the runs.
+`run_links --max-mbps 200 --seeds 101 ... 148`, one run per cell, on links that were not used for tuning. The machine was busy, and the emulator was late in 26 of the 96 runs.
 
 | | 0.4.0 | Now |
 |---|---|---|
@@ -78,6 +78,7 @@ Emulating BBR would meet the lower goal by construction. But a BBR flow in the c
 
 ## What stands in the way
 
+- A port that falls to a twentieth of its rate drops 7.3% in one simulated seed (5.2% in 0.4.0; the goal is 5%). We did not find out which change causes that.
 - Five or more BBR flows cannot be told from one, so the console takes 2 to 4 shares.
 - Behind a policer, CoDel or a buffer far below the round trip, CUBIC leaves the queue empty, so no competitor is detected. The loss law's target of 1% then holds CUBIC to 12 packets. A face would need
   to measure congestion loss of 0.1% beside random loss of up to 10%. Loss that coincides with the peaks of the delay would serve for a FIFO; that is untried.
