@@ -24,7 +24,7 @@ count = 2
 """
 
 
-def generate_scenario(seed: int, console_count: int) -> str:
+def generate_scenario(seed: int, console_count: int, arrival_s: float = 0) -> str:
     """Returns 1 to 3 tiers of 2 to 4 routers. Each has 1 or 2 parents, and each console has two routers."""
     generator = random.Random(seed)
     text = HEADER
@@ -39,15 +39,16 @@ def generate_scenario(seed: int, console_count: int) -> str:
         parents = [(router, 0) for router in routers]
     for index in range(console_count):
         (fibre_router, _), (hotspot_router, _) = generator.sample(parents, 2)
-        text += (f'[[client_groups]]\nname = "console{index}"\ncount = 1\ncontent = "patch"\ninterfaces = ['
+        text += (f'[[client_groups]]\nname = "console{index}"\ncount = 1\ncontent = "patch"\n'
+                 f'arrival = {{start_s = 0, end_s = {arrival_s}}}\ninterfaces = ['
                  f'{{link_class = "fibre", router_group = "{fibre_router}"}}, '
                  f'{{link_class = "hotspot", router_group = "{hotspot_router}"}}]\n')
     return text
 
 
-def measure_graph(seed: int, console_count: int, baseline: str) -> tuple[float, float]:
+def measure_graph(seed: int, console_count: int, arrival_s: float, baseline: str) -> tuple[float, float]:
     """Returns the worst console's share of its min-cut, and the highest rank waste."""
-    metrics = simulate_scenario(generate_scenario(seed, console_count), baseline, seed)["metrics"]
+    metrics = simulate_scenario(generate_scenario(seed, console_count, arrival_s), baseline, seed)["metrics"]
     has_failure = metrics["unexpected_result_count"]["max"] > 0
     return 0 if has_failure else 1 / metrics["stretch"]["max"], metrics["non_innovative_ratio"]["max"]
 
@@ -56,15 +57,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--graphs", type=int, default=200, help="the number of seeds")
     parser.add_argument("--consoles", type=int, default=6, help="the number of consoles")
+    parser.add_argument("--arrival-s", type=float, default=0, help="the time over which they arrive")
     parser.add_argument("--baseline", default="rankcast", help="a value of [run] baseline")
     parser.add_argument("--print", type=int, metavar="SEED", help="only print the scenario of this seed")
     arguments = parser.parse_args()
     if arguments.print is not None:
-        print(generate_scenario(arguments.print, arguments.consoles))
+        print(generate_scenario(arguments.print, arguments.consoles, arguments.arrival_s))
         return
     with concurrent.futures.ThreadPoolExecutor(max_workers=6) as executor:
-        results = list(executor.map(lambda seed: measure_graph(seed, arguments.consoles, arguments.baseline),
-                                    range(arguments.graphs)))
+        results = list(executor.map(
+            lambda seed: measure_graph(seed, arguments.consoles, arguments.arrival_s, arguments.baseline),
+            range(arguments.graphs)))
     shares = sorted((share, seed) for seed, (share, _) in enumerate(results))
     wastes = sorted(((waste, seed) for seed, (_, waste) in enumerate(results)), reverse=True)
     for title, values in (("share of the min-cut", shares), ("rank waste", wastes)):

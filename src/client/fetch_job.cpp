@@ -20,6 +20,8 @@ constexpr Duration kOptionalRequestTimeout = 2s;
 /// A slow callback or a starved process makes every poll look like the end of a suspension.
 constexpr int kMaxRepetitionCount = 2;
 
+constexpr size_t kMinScarceWindowSize = 32;
+
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -136,6 +138,22 @@ void FetchJob::request_content_range(const std::shared_ptr<const Manifest>& cont
   requested_count_ += end - begin;
   requested_contents_.insert(content->content_id);
   if (!result_) consumer_->request_range(content, begin, end);
+}
+
+void FetchJob::watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) {
+  requested_contents_.insert(content_id);
+  consumer_->watch_availability(content_id, [this, handler](const GenerationSet& generations) {
+    has_scarce_router_ = !generations.is_empty();
+    handler(generations);
+  });
+}
+
+// What a scarce router has may be gone by the time that a long queue of requests reaches it.
+size_t FetchJob::get_window_size() const {
+  const size_t count = consumer_->get_max_active_generations();
+  return has_scarce_router_
+             ? std::min(count, kMinScarceWindowSize + (2 * consumer_->estimate_generations_in_flight()))
+             : count;
 }
 
 void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>& content,
@@ -287,6 +305,7 @@ void FetchJob::begin_content(TimePoint now) {
 
 void FetchJob::cancel_requests() {
   for (const ContentId& content_id : requested_contents_) consumer_->cancel_content(content_id);
+  has_scarce_router_ = false;
   optional_requests_.clear();
   if (lookup_->is_running()) resolver_->restart_request();
   lookup_->cancel_lookup();

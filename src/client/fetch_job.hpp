@@ -47,9 +47,7 @@ class FetchJob final : private FetchOutputListener {
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation);
   void request_range(GenerationIndex begin, GenerationIndex end) override;
-  void request_read_position(const GenerationKey& start, const ReadPositionHandler& handler) override {
-    consumer_->request_read_position(start, handler);
-  }
+  void watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) override;
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
@@ -60,7 +58,7 @@ class FetchJob final : private FetchOutputListener {
     return resolver_->get_resolution().sequence_number;
   }
   void request_hash_page(GenerationIndex index) override;
-  [[nodiscard]] size_t get_window_size() const override { return consumer_->get_max_active_generations(); }
+  [[nodiscard]] size_t get_window_size() const override;
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;
   void handle_output_verified(TimePoint now) override;
   void handle_output_result(TimePoint now, Result<> result) override;
@@ -118,6 +116,7 @@ class FetchJob final : private FetchOutputListener {
   bool are_all_routers_isolated_ = false;  ///< At the last lookup.
   bool is_preloading_ = false;             ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
+  bool has_scarce_router_ = false;  ///< For the content that the output watches.
   bool was_paused_ = false;
   bool was_suspended_ = false;  ///< Since the last request for the name.
   int repetition_count_ = 0;    ///< Of that request, because of suspensions.

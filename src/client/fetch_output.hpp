@@ -11,6 +11,7 @@
 namespace rankcast {
 
 class Generation;
+class GenerationSet;
 struct ContentReference;
 struct Manifest;
 struct NameRecord;
@@ -69,10 +70,12 @@ class FetchOutputListener {
   /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
   [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }
 
-  /// Asks where a long read should continue instead of at `start`. `handler` is called at most once, and only
-  /// if that lets a router serve several readers in one pass.
-  virtual void request_read_position(const GenerationKey& /*start*/,
-                                     const std::function<void(GenerationIndex)>& /*handler*/) {}
+  /// Receives the generations that a scarce router has or is fetching, or an empty set if none is scarce.
+  using AvailabilityHandler = std::function<void(const GenerationSet&)>;
+
+  /// For an output that orders a long read by itself. `handler` runs a few times per second while the order
+  /// matters to a router. A later call for the same content replaces it.
+  virtual void watch_availability(const ContentId& /*content_id*/, const AvailabilityHandler& /*handler*/) {}
 
   /// Returns how many generations may be in flight now. It limits an output that requests them one by one.
   [[nodiscard]] virtual size_t get_window_size() const { return kDefaultWindowSize; }

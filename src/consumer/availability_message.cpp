@@ -14,8 +14,10 @@ Bytes encode_availability_message(const AvailabilityMessage& message) {
   if (message.kind == AvailabilityMessage::Kind::kAvailability) {
     field_writer.write_varint(
         static_cast<uint64_t>(std::min(message.upstream_latency, kMaxUpstreamLatency) / 1ms));
+    field_writer.write_varint(message.upstream_rate_pps);
     write_generation_set(field_writer, message.cached);
     write_generation_set(field_writer, message.pending);
+    write_generation_set(field_writer, message.upstream);
   }
   ByteWriter writer(bytes);
   writer.write_varint(static_cast<uint64_t>(message.kind));
@@ -29,11 +31,12 @@ std::optional<AvailabilityMessage> parse_availability_message(ByteSpan bytes) {
   AvailabilityMessage message{
       .key = {{reader.read_array<kDigestBytes>()}, reader.read_varint<GenerationIndex>()}};
   read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
-    if (type > static_cast<uint64_t>(Kind::kAvailability) || message.kind != Kind::kPosition) return;
+    if (type > static_cast<uint64_t>(Kind::kRouterQuery) || message.kind != Kind::kPosition) return;
     message.kind = static_cast<Kind>(type);
     if (message.kind != Kind::kAvailability) return;
     message.upstream_latency = field_reader.read_varint<uint16_t>(kMaxUpstreamLatency / 1ms) * 1ms;
-    for (GenerationSet* generations : {&message.cached, &message.pending}) {
+    message.upstream_rate_pps = field_reader.read_varint<uint32_t>();
+    for (GenerationSet* generations : {&message.cached, &message.pending, &message.upstream}) {
       *generations = read_generation_set(field_reader, UINT32_MAX);
       if (generations->get_ranges().size() > kMaxAvailableRangeCount) field_reader.set_invalid();
     }

@@ -14,13 +14,16 @@ struct AvailabilityMessage {
     kQuery,         ///< Asks for one of the following.
     kAnyOrder,      ///< The order of the requests does not matter to the router.
     kAvailability,  ///< Generations outside the two sets cost the router scarce upstream traffic.
+    kRouterQuery,   ///< A kQuery of a router. It selects a parent, so any saturated one states what it has.
   };
 
   GenerationKey key;
   Kind kind = Kind::kPosition;
   GenerationSet cached;
   GenerationSet pending;        ///< Other consoles have requested them.
+  GenerationSet upstream;       ///< The best misses: a scarce parent has them, or is fetching them.
   Duration upstream_latency{};  ///< Of a miss, without the router's own queue. Whole milliseconds.
+  uint32_t upstream_rate_pps = 0;
   bool operator==(const AvailabilityMessage&) const = default;
 };
 

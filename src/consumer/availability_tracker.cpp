@@ -16,24 +16,24 @@ constexpr size_t kRetainedBacklogCount = 8;
 
 }  // namespace
 
-void AvailabilityTracker::request_position(const GenerationKey& start, const Route& route,
-                                           ReadPositionHandler handler) {
-  handlers_[start.content_id] = std::move(handler);
-  const Bytes message = encode_availability_message({start});
-  for (const FaceId face_id : route.next_hops)
-    tables_->faces->send_message(face_id, MessageChannel::kReadPosition, message);
-}
-
-void AvailabilityTracker::send_queries(TimePoint now, ContentFetch& content, HopSpan hops) {
-  for (const NextHop* hop : hops) {
-    ContentSource& source = content.sources[hop->face_id];
-    const bool is_new = source.next_query_time == TimePoint{};
+void AvailabilityTracker::send_queries(TimePoint now, const GenerationFetch& fetch) {
+  using Kind = AvailabilityMessage::Kind;
+  ContentFetch& content = *fetch.content;
+  const bool is_router = tables_->options.forwarding_context != nullptr;
+  if (is_router ? content.layout.get_data_generation_count() < Consumer::kMinUnorderedRange
+                : content.unordered_generations.is_empty() && !watchers_.contains(fetch.key.content_id))
+    return;
+  for (const FaceId face_id : tables_->hops.get_route(content).next_hops) {
+    const NextHop* hop = tables_->hops.find_hop(face_id);
+    if (hop == nullptr || !hop->is_up) continue;
+    ContentSource& source = content.sources[face_id];
     // A router that has stated no preference can only develop one through misses.
-    if (!is_new && (now < source.next_query_time || (!source.available && hop->waiting_count == 0))) continue;
+    const bool is_new = !is_router && source.next_query_time == TimePoint{};
+    if (now < source.next_query_time || (!is_new && !source.available && hop->waiting_count == 0)) continue;
     source.next_query_time = kNoDeadline;
     tables_->faces->send_message(
-        hop->face_id, MessageChannel::kReadPosition,
-        encode_availability_message({{content.manifest->content_id, 0}, AvailabilityMessage::Kind::kQuery}));
+        face_id, MessageChannel::kReadPosition,
+        encode_availability_message({fetch.key, is_router ? Kind::kRouterQuery : Kind::kQuery}));
   }
 }
 
@@ -41,22 +41,32 @@ void AvailabilityTracker::handle_message(TimePoint now, FaceId face_id, MessageC
                                          ByteSpan bytes) {
   using Kind = AvailabilityMessage::Kind;
   auto message = channel == MessageChannel::kReadPosition ? parse_availability_message(bytes) : std::nullopt;
-  if (!message || message->kind == Kind::kQuery) return;
-  if (message->kind == Kind::kPosition) {
-    if (const auto handler = handlers_.extract(message->key.content_id)) handler.mapped()(message->key.index);
-    return;
-  }
+  if (!message || (message->kind != Kind::kAnyOrder && message->kind != Kind::kAvailability)) return;
   ContentFetch* content = tables_->fetches.find_content(message->key.content_id);
   if (content == nullptr || !content->sources.contains(face_id)) return;
   ContentSource& source = content->sources.at(face_id);
   source.next_query_time = now + kQueryInterval;
   source.upstream_latency = message->upstream_latency;
+  source.upstream_rate_pps = message->upstream_rate_pps;
   if (!source.available && message->kind == Kind::kAvailability) cancel_backlog(*content, face_id);
   message->pending.add_ranges(message->cached.get_ranges());
   source.available =
       message->kind == Kind::kAvailability ? std::optional(std::move(message->pending)) : std::nullopt;
   source.cached = std::move(message->cached);
+  source.upstream = std::move(message->upstream);
   tables_->needs_scheduling = true;
+  notify_watcher(now, *content);
+}
+
+void AvailabilityTracker::notify_watcher(TimePoint now, ContentFetch& content) {
+  const auto watcher = watchers_.find(content.manifest->content_id);
+  if (watcher == watchers_.end()) return;
+  HopList hops = tables_->hops.list_usable_hops(now, content);
+  std::erase_if(hops,
+                [&](const NextHop* hop) { return content.find_available_set(hop->face_id) == nullptr; });
+  watcher->second(hops.empty() ? GenerationSet{}
+                               : *content.find_available_set(
+                                     std::ranges::max(hops, {}, &NextHop::get_rate_pps)->face_id));
 }
 
 // The requests fill the window of the link, so a thin uplink would serve them for seconds. All routers have

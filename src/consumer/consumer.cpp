@@ -252,7 +252,7 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
                              GenerationIndex end) {
   if (begin >= end) return;
   ContentFetch& content = implementation_->tables_.fetches.find_or_add_content(manifest);
-  if (end - begin >= kMinRotatedRange) {
+  if (end - begin >= kMinUnorderedRange) {
     content.unordered_generations.add_range({begin, end});
   } else {
     content.ranges.push_back({begin, end});
@@ -262,9 +262,8 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
   implementation_->tables_.needs_scheduling = true;
 }
 
-void Consumer::request_read_position(const GenerationKey& start, ReadPositionHandler handler) {
-  implementation_->tracker_.request_position(start, implementation_->delegate_->get_route(start.content_id),
-                                             std::move(handler));
+void Consumer::watch_availability(const ContentId& content_id, AvailabilityHandler handler) {
+  implementation_->tracker_.add_watcher(content_id, std::move(handler));
 }
 
 void Consumer::pause_ranges(const ContentId& content_id) {
@@ -312,7 +311,7 @@ void Consumer::cancel_generation(const GenerationKey& key) {
 }
 
 void Consumer::cancel_content(const ContentId& content_id) {
-  implementation_->tracker_.cancel_request(content_id);
+  implementation_->tracker_.remove_watcher(content_id);
   if (ContentFetch* content = implementation_->tables_.fetches.find_content(content_id))
     implementation_->tables_.fetches.remove_content(*content);
 }
@@ -347,9 +346,24 @@ UpstreamStatus Consumer::get_upstream_status(const ContentId& content_id) const 
   ConsumerTables& tables = implementation_->tables_;
   ContentFetch* content = tables.fetches.find_content(content_id);
   if (content == nullptr) return {};
-  const HopList hops = tables.hops.list_usable_hops(implementation_->last_poll_time_, *content);
-  if (hops.empty()) return {};
-  return {!content->pending.empty(), std::ranges::max(hops, {}, &NextHop::get_latency)->get_latency()};
+  UpstreamStatus status{.has_backlog = !content->pending.empty()};
+  for (const NextHop* hop : tables.hops.list_usable_hops(implementation_->last_poll_time_, *content)) {
+    status.max_latency = std::max(status.max_latency, hop->get_latency());
+    status.rate_pps += hop->get_rate_pps();
+  }
+  return status;
+}
+
+GenerationSet Consumer::list_upstream_generations(const ContentId& content_id) const {
+  GenerationSet generations;
+  const ContentFetch* content = implementation_->tables_.fetches.find_content(content_id);
+  if (content == nullptr) return generations;
+  for (const auto& [face_id, source] : content->sources) {
+    if (!source.available) continue;
+    generations.add_ranges(source.available->get_ranges());
+    generations.add_ranges(source.upstream.get_ranges());
+  }
+  return generations;
 }
 
 std::shared_ptr<const Generation> Consumer::find_hash_page(const GenerationKey& key) const {

@@ -5,6 +5,7 @@
 
 #include "base/executor.hpp"
 #include "consumer/forwarding_context.hpp"
+#include "content/generation_set.hpp"
 #include "face/face_table.hpp"
 
 namespace rankcast {
@@ -100,14 +101,15 @@ struct NextHopStatus {
 struct UpstreamStatus {
   bool has_backlog = false;  ///< Generations wait for a request window.
   Duration max_latency{};    ///< From an Interest to its first slice.
+  double rate_pps = 0;       ///< Of all links together.
 };
 
-using ReadPositionHandler = std::function<void(GenerationIndex)>;
+using AvailabilityHandler = std::function<void(const GenerationSet&)>;
 
 class Consumer {
  public:
   /// A shorter range gains little from another order, because its first window is requested in order.
-  static constexpr GenerationIndex kMinRotatedRange = 256;
+  static constexpr GenerationIndex kMinUnorderedRange = 256;
 
   /// Registers itself with `faces` as a listener and as the slice handler.
   Consumer(FaceTable& faces, ConsumerDelegate& delegate, const ConsumerOptions& options);
@@ -119,14 +121,14 @@ class Consumer {
                           const GenerationRequest& request = {});
 
   /// Requests the generations [begin, end) at full rank, in constant memory. They complete in roughly
-  /// ascending order, but one of at least kMinRotatedRange generations follows the caches of the next hops.
+  /// ascending order, but one of at least kMinUnorderedRange generations follows the caches of the next hops.
   /// Ranges of different contents advance in turn.
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);
 
-  /// For a caller that orders a long read by itself. Calls `handler` if a next hop proposes to
-  /// continue at another generation than `start`, and to wrap around.
-  void request_read_position(const GenerationKey& start, ReadPositionHandler handler);
+  /// For a caller that orders a long read by itself, and requests it in short ranges. `handler` receives what
+  /// the fastest scarce next hop has or is fetching, until cancel_content().
+  void watch_availability(const ContentId& content_id, AvailabilityHandler handler);
 
   /// While paused, no further generation of the content's ranges starts. This is the disk's back-pressure.
   void pause_ranges(const ContentId& content_id);
@@ -161,6 +163,9 @@ class Consumer {
   [[nodiscard]] bool can_wait_for(const GenerationKey& key, WaitLevel level) const;
 
   [[nodiscard]] UpstreamStatus get_upstream_status(const ContentId& content_id) const;
+
+  /// Returns the generations that scarce next hops can supply without further traffic on their uplinks.
+  [[nodiscard]] GenerationSet list_upstream_generations(const ContentId& content_id) const;
 
   /// Returns nullptr unless the consumer has recently verified the hash page, on request or for itself.
   [[nodiscard]] std::shared_ptr<const Generation> find_hash_page(const GenerationKey& key) const;

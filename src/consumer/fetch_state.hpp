@@ -114,6 +114,12 @@ struct NextHop {
                                                                                     : outstanding_slices));
   }
 
+  /// Returns the time for the slices that wait only for the link to the hop.
+  [[nodiscard]] Duration estimate_link_backlog() const {
+    const size_t waiting_slices = waiting_count * kGenerationSize * kStripeCount;
+    return get_transfer_time(outstanding_slices - std::min(outstanding_slices, waiting_slices));
+  }
+
   /// For a new generation.
   [[nodiscard]] Duration estimate_start_time() const {
     return estimate_start_time(RequestPriority::kNormal, get_latency());
@@ -271,8 +277,10 @@ inline GenerationIndex find_cyclic_member(const GenerationSet& generations, Gene
 struct ContentSource {
   /// Set while the hop is scarce: any other generation costs it upstream traffic that it cannot spare.
   std::optional<GenerationSet> available;
-  GenerationSet cached;  ///< The part of `available` that it does not wait for.
+  GenerationSet cached;    ///< The part of `available` that it does not wait for.
+  GenerationSet upstream;  ///< What its own scarce parents have.
   Duration upstream_latency{};
+  double upstream_rate_pps = 0;
   TimePoint next_query_time;  ///< kNoDeadline while a query has no answer.
 
   /// Follows the generation that was last requested from the hop while any hop was scarce.

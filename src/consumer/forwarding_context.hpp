@@ -45,6 +45,9 @@ class ForwardingContext {
   [[nodiscard]] virtual std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                                   FaceId face_id) const = 0;
 
+  /// Returns whether a router waits for a part of the generation's rank, which it will recode.
+  [[nodiscard]] virtual bool has_relayed_demand(const GenerationKey& key) const = 0;
+
   /// Returns the most data generations that the router's memory lets it fetch at once.
   [[nodiscard]] virtual size_t get_max_fetch_count() const = 0;
 

@@ -65,6 +65,10 @@ GenerationIndex select_miss(const ContentFetch& content, std::span<const Stream>
     if (other.available != nullptr) candidates = candidates.subtract_set(*other.available);
   }
   if (candidates.is_empty()) candidates = content.unordered_generations;
+  if (GenerationSet upstream =
+          candidates.intersect_set(content.sources.at(stream.hops.front()->face_id).upstream);
+      !upstream.is_empty())
+    candidates = std::move(upstream);
   const GenerationIndex index = find_cyclic_member(candidates, stream.cursor);
   const bool meets_other_stream =
       index != stream.cursor && std::ranges::any_of(streams, [&](const Stream& other) {

@@ -81,7 +81,6 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
   HopList hops = content.pending.empty() ? tables_->hops.list_usable_hops(now, content)
                                          : strategy_->select_hops(now, *content.pending.begin()->second);
   const bool is_unordered = content.pending.empty() && content.ranges.empty();
-  const HopList queried_hops = is_unordered ? hops : HopList{};
   std::optional<Selection> selection;
   if (NextHop* retry_hop = strategy_->find_retry_hop(now, content, hops)) {
     hops = {retry_hop};
@@ -95,9 +94,9 @@ size_t GenerationStarter::start_next_generation(TimePoint now, ContentFetch& con
     hops = select_hops_for_new_generation(std::move(hops), fetches.get_max_active_generations());
     if (!can_take_generation(content, hops)) return 0;
   }
-  tracker_->send_queries(now, content, queried_hops);
   GenerationFetch& fetch = selection ? fetches.take_unordered_generation(content, selection->index)
                                      : fetches.take_next_generation(content);
+  tracker_->send_queries(now, fetch);
   return start_generation(now, fetch, hops, RequestPriority::kNormal);
 }
 

@@ -1,5 +1,7 @@
 #include "consumer/parent_affinity.hpp"
 
+#include <cmath>
+
 #include "base/rendezvous_hash.hpp"
 
 namespace rankcast {
@@ -14,6 +16,9 @@ constexpr Duration kMaxUnsaturatedWait = 100ms;
 // The hash gives equal shares, which suit only hops of similar rates.
 constexpr double kMaxRateRatio = 2;
 
+// Beyond this, the link to a parent is scarcer than its uplink.
+constexpr Duration kMaxScarceParentBacklog = 500ms;
+
 // Returns the queue that any choice would wait in, plus a margin for the hash's short-term imbalance.
 Duration compute_common_queue_time(HopSpan hops) {
   const auto [slowest, fastest] = std::ranges::minmax(hops, {}, &NextHop::get_rate_pps);
@@ -25,6 +30,32 @@ Duration compute_common_queue_time(HopSpan hops) {
 }
 
 }  // namespace
+
+// The weights of the hash are the parents' uplink rates, which are the same for all of their children. The
+// latency corrects them for other traffic.
+NextHop* select_scarce_parent(const GenerationFetch& fetch, HopSpan hops) {
+  const ContentFetch& content = *fetch.content;
+  HopList parents;
+  std::ranges::copy_if(hops, std::back_inserter(parents), [&](const NextHop* hop) {
+    const GenerationSet* available = content.find_available_set(hop->face_id);
+    return available != nullptr && available->contains(fetch.key.index);
+  });
+  if (parents.empty() && std::ranges::all_of(hops, [&](const NextHop* hop) {
+        return content.find_available_set(hop->face_id) != nullptr;
+      }))
+    parents.assign(hops.begin(), hops.end());
+  std::erase_if(parents, [](const NextHop* hop) {
+    return !hop->has_open_window() || hop->estimate_link_backlog() > kMaxScarceParentBacklog;
+  });
+  if (parents.empty()) return nullptr;
+  return std::ranges::max(parents, {}, [&](const NextHop* hop) {
+    const double weight = std::max(1.0, content.sources.at(hop->face_id).upstream_rate_pps) /
+                          to_seconds(hop->get_latency() + 1ms);
+    const double fraction =
+        std::ldexp(static_cast<double>(compute_rendezvous_score(fetch.key, hop->node_id)), -64);
+    return std::log(fraction) / weight;
+  });
+}
 
 NextHop* select_preferred_parent(const GenerationKey& key, HopSpan hops) {
   NextHop* preferred = std::ranges::max(

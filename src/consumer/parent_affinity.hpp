@@ -10,4 +10,8 @@ namespace rankcast {
 /// Returns nullptr if that hop is too slow or too busy to supply the generation alone.
 NextHop* select_preferred_parent(const GenerationKey& key, HopSpan hops);
 
+/// Returns the parent that already has the generation, or else the one on which routers with the same scarce
+/// parents agree. Returns nullptr if that does not apply, or if the link to that parent has a backlog.
+NextHop* select_scarce_parent(const GenerationFetch& fetch, HopSpan hops);
+
 }  // namespace rankcast

@@ -52,12 +52,6 @@ Duration estimate_detour_time(const GenerationFetch& fetch, NextHop* hop) {
          hop->get_transfer_time(sum_counts(fetch.full_ranks) - sum_counts(fetch.get_ranks()));
 }
 
-// Returns the time for the slices that wait only for the link to the hop.
-Duration estimate_link_backlog(const NextHop& hop) {
-  const size_t waiting_slices = hop.waiting_count * kGenerationSize * kStripeCount;
-  return hop.get_transfer_time(hop.outstanding_slices - std::min(hop.outstanding_slices, waiting_slices));
-}
-
 // A wait at the owner means that the generation has not entered the group yet. Bypassing the owner would add
 // a copy to the group's uplinks, and the owner can itself take a detour.
 bool is_holder_usable(TimePoint now, const GenerationFetch& fetch, NextHop* hop, HopSpan next_hops,
@@ -72,7 +66,7 @@ bool is_holder_usable(TimePoint now, const GenerationFetch& fetch, NextHop* hop,
     return false;
   return estimate_detour_time(fetch, hop) < max_time ||
          (hop->waiting_count > 0 && hop->answer_delay == Duration{} && wait < max_wait &&
-          estimate_link_backlog(*hop) + hop->get_transfer_time(kSliceCount) < max_time);
+          hop->estimate_link_backlog() + hop->get_transfer_time(kSliceCount) < max_time);
 }
 
 }  // namespace
@@ -87,7 +81,7 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
       hops, fetch.content->pending.size() + (fetch.stage == GenerationFetch::Stage::kPending ? 0 : 1));
   const auto has_room = [&](const NextHop* hop) {
     return fetch.has_sent_interest ||
-           (hop->is_impaired ? hop->has_open_window() : estimate_link_backlog(*hop) < kMaxDetourBacklog);
+           (hop->is_impaired ? hop->has_open_window() : hop->estimate_link_backlog() < kMaxDetourBacklog);
   };
   // Cancelling a request shortens its hop's queue, so a moved generation would return to its owner forever.
   if (const std::optional<HolderPath> holder = find_holder(fetch); holder && fetch.move_count == 0) {
@@ -112,7 +106,9 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
 }
 
 HopList RouterStrategy::select_initial_hops(const GenerationFetch& fetch, HopList hops) {
-  NextHop* parent = select_preferred_parent(fetch.key, hops);
+  // Relayed shares of several parents are what lets coding reach the min-cut (journal/partial-rank.md).
+  NextHop* parent = context_->has_relayed_demand(fetch.key) ? nullptr : select_scarce_parent(fetch, hops);
+  if (parent == nullptr) parent = select_preferred_parent(fetch.key, hops);
   return parent == nullptr ? hops : HopList{parent};
 }
 

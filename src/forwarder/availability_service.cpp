@@ -53,9 +53,15 @@ bool AvailabilityService::Content::has_divergent_readers() const {
   return divergence_score >= kMinDivergenceScore;
 }
 
+GenerationIndex AvailabilityService::Content::get_position() const {
+  std::vector<GenerationIndex> indexes(missed_indexes.begin(), missed_indexes.end());
+  std::ranges::sort(indexes);
+  return indexes[indexes.size() / 2];
+}
+
 void AvailabilityService::record_miss(TimePoint now, const GenerationKey& key, const PitEntry& entry) {
   const uint64_t size_bytes = entry.get_manifest()->size_bytes;
-  if (entry.is_hash_page() || size_bytes < Consumer::kMinRotatedRange * kGenerationBytes) return;
+  if (entry.is_hash_page() || size_bytes < Consumer::kMinUnorderedRange * kGenerationBytes) return;
   Content& content = contents_[key.content_id];
   content.size_bytes = size_bytes;
   content.miss_time = now;
@@ -73,9 +79,9 @@ void AvailabilityService::record_arrival(TimePoint now, const GenerationKey& key
   Content& content = item->second;
   content.miss_time = now;
   const size_t client_count = context_->get_client_weight(key.content_id);
-  if (content.has_divergent_readers() || client_count < 2 ||
-      !consumer_->get_upstream_status(key.content_id).has_backlog)
-    return;
+  const bool has_backlog = consumer_->get_upstream_status(key.content_id).has_backlog;
+  if (has_backlog) content.backlog_end_time = now + kReaderLifetime;
+  if (content.has_divergent_readers() || client_count < 2 || !has_backlog) return;
   const auto& earlier_source = entry.get_partial_source();
   const size_t slice_count =
       sum_counts(ranks) -
@@ -101,14 +107,30 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
   const auto item = contents_.find(message->key.content_id);
   if (message->kind == Kind::kPosition && item != contents_.end())
     return propose_position(message->key, item->second);
-  if (message->kind != Kind::kQuery) return std::nullopt;
-  if (item == contents_.end()) return encode_availability_message({message->key, Kind::kAnyOrder});
+  if (message->kind != Kind::kQuery && message->kind != Kind::kRouterQuery) return std::nullopt;
+  if (item == contents_.end() || !evaluate_query(now, *message, item->second))
+    return encode_availability_message({{message->key.content_id, 0}, Kind::kAnyOrder});
   auto& [content_id, content] = *item;
   if (now >= content.answer_expiry_time) {
-    content.answer = encode_availability_message(make_answer(content_id, content));
+    content.answer = encode_availability_message(make_answer(content_id));
     content.answer_expiry_time = now + kAnswerLifetime;
   }
   return content.answer;
+}
+
+// Consoles that read together need only one pass through any cache, and keep their coded shares.
+bool AvailabilityService::evaluate_query(TimePoint now, const AvailabilityMessage& query, Content& content) {
+  if (content.has_divergent_readers()) return true;
+  if (query.kind == AvailabilityMessage::Kind::kRouterQuery) {
+    return now < content.backlog_end_time || is_cache_scarce() ||
+           !consumer_->list_upstream_generations(query.key.content_id).is_empty();
+  }
+  if (!is_cache_scarce()) return false;
+  if (!content.has_distant_reader && !context_->is_cached(query.key)) {
+    content.has_distant_reader =
+        std::abs(int64_t{query.key.index} - int64_t{content.get_position()}) > int64_t{kMissesPerPosition};
+  }
+  return content.has_distant_reader;
 }
 
 bool AvailabilityService::is_cache_scarce() const {
@@ -117,24 +139,21 @@ bool AvailabilityService::is_cache_scarce() const {
   return size_bytes > context_->get_cache_size();
 }
 
-AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id,
-                                                     const Content& content) const {
-  if (!content.has_divergent_readers() && !is_cache_scarce())
-    return {{content_id, 0}, AvailabilityMessage::Kind::kAnyOrder};
+AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id) const {
+  const UpstreamStatus upstream = consumer_->get_upstream_status(content_id);
   return {.key = {content_id, 0},
           .kind = AvailabilityMessage::Kind::kAvailability,
           .cached = select_long_ranges(context_->list_cached_generations(content_id), kMinRunLength),
           .pending = select_long_ranges(list_pending_generations(*pit_, content_id), 1),
-          .upstream_latency = consumer_->get_upstream_status(content_id).max_latency};
+          .upstream = select_long_ranges(consumer_->list_upstream_generations(content_id), 1),
+          .upstream_latency = upstream.max_latency,
+          .upstream_rate_pps = static_cast<uint32_t>(std::min<double>(upstream.rate_pps, UINT32_MAX))};
 }
 
 std::optional<Bytes> AvailabilityService::propose_position(const GenerationKey& start,
                                                            const Content& content) const {
   if (!is_cache_scarce()) return std::nullopt;
-  // A reader that has just begun does not move the median.
-  std::deque<GenerationIndex> indexes = content.missed_indexes;
-  std::ranges::sort(indexes);
-  const GenerationIndex index = indexes[indexes.size() / 2];
+  const GenerationIndex index = content.get_position();
   // A reader that is closer behind finds its generations cached.
   if (index < start.index + (context_->get_cache_size() / kGenerationBytes / 4)) return std::nullopt;
   return encode_availability_message({{start.content_id, index}});

@@ -31,6 +31,8 @@ class AvailabilityService {
   struct Content {
     uint64_t size_bytes = 0;
     TimePoint miss_time;
+    bool has_distant_reader = false;  ///< It has needed an uncached generation far from the other misses.
+    TimePoint backlog_end_time;       ///< The uplink counts as saturated until then.
     std::deque<GenerationIndex> missed_indexes;
 
     // Of the arrivals over a saturated uplink since the last evaluation.
@@ -39,16 +41,22 @@ class AvailabilityService {
     size_t used_slice_count = 0;
     size_t divergence_score = 0;  ///< Of the consecutive evaluations in which the consoles used too little.
 
-    Bytes answer;  ///< For all queries until `answer_expiry_time`.
+    Bytes answer;  ///< The sets, for all queries until `answer_expiry_time`.
     TimePoint answer_expiry_time;
 
     /// Returns whether the consoles wait for different generations or shares, so that each gets only a part
     /// of the uplink. That stays true until they have finished.
     [[nodiscard]] bool has_divergent_readers() const;
+
+    /// Returns the median of the recent misses, which a reader that has just begun does not move.
+    [[nodiscard]] GenerationIndex get_position() const;
   };
 
   [[nodiscard]] bool is_cache_scarce() const;
-  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id, const Content& content) const;
+
+  /// Returns whether the answer to `query` has the sets.
+  bool evaluate_query(TimePoint now, const AvailabilityMessage& query, Content& content);
+  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id) const;
   [[nodiscard]] std::optional<Bytes> propose_position(const GenerationKey& start,
                                                       const Content& content) const;
 

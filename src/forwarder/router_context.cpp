@@ -33,6 +33,13 @@ std::optional<WaitLevel> RouterContext::find_level_limit(const GenerationKey& ke
   return entry->second.get_detour_level();
 }
 
+bool RouterContext::has_relayed_demand(const GenerationKey& key) const {
+  const auto entry = pit_->get_entries().find(key);
+  return entry != pit_->get_entries().end() &&
+         std::ranges::any_of(entry->second.get_demands(),
+                             [](const auto& item) { return item.second.demand.interest.is_relayed; });
+}
+
 uint64_t RouterContext::get_cache_size() const {
   const uint64_t disk_bytes = disk_cache_ == nullptr ? 0 : disk_cache_->get_slot_count() * kGenerationBytes;
   return std::max(store_->get_budget().get_capacity_bytes(), disk_bytes);

@@ -21,6 +21,7 @@ class RouterContext final : public ForwardingContext {
   [[nodiscard]] bool is_peer(FaceId face_id) const override;
   [[nodiscard]] std::optional<WaitLevel> find_level_limit(const GenerationKey& key,
                                                           FaceId face_id) const override;
+  [[nodiscard]] bool has_relayed_demand(const GenerationKey& key) const override;
   [[nodiscard]] size_t get_max_fetch_count() const override { return admission_->get_max_admitted_count(); }
   [[nodiscard]] bool has_queued_misses() const override { return admission_->get_queued_count() > 0; }
   [[nodiscard]] uint16_t get_weight(const ContentId& content_id) const override {
@@ -46,6 +47,10 @@ class RouterContext final : public ForwardingContext {
 
   /// Returns whether either cache tier has any generation of the content.
   [[nodiscard]] bool has_content(const ContentId& content_id) const;
+
+  [[nodiscard]] bool is_cached(const GenerationKey& key) const {
+    return store_->has_entry(key) || is_on_disk(key);
+  }
 
   /// Returns the generations in the last tier.
   [[nodiscard]] GenerationSet list_cached_generations(const ContentId& content_id) const;

@@ -166,10 +166,8 @@ void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageCha
   if (channel == MessageChannel::kIntegrity) {
     if (const auto key = parse_key_message(message))
       forward_request(MismatchNotice{{worker_index_, face_id}, *key});
-  } else if (channel == MessageChannel::kReadPosition &&
-             faces_.find_face(face_id)->remote_role == Role::kClient) {
-    if (message.size() <= kMaxPositionRequestBytes)
-      forward_request(ReadPositionMessage{{worker_index_, face_id}, {message.begin(), message.end()}});
+  } else if (channel == MessageChannel::kReadPosition && message.size() <= kMaxPositionRequestBytes) {
+    forward_request(ReadPositionMessage{{worker_index_, face_id}, {message.begin(), message.end()}});
   }
 }
 

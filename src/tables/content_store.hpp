@@ -35,6 +35,9 @@ class ContentStore {
     return entry != nullptr && entry->generation != nullptr;
   }
 
+  /// Also finds a partial result.
+  [[nodiscard]] bool has_entry(const GenerationKey& key) const { return index_.find_value(key) != nullptr; }
+
   /// Evicts until `size_bytes` fit. Returns nullptr if the remaining memory is pinned or reserved.
   MemoryBudget::Charge reserve_memory(uint64_t size_bytes);
 

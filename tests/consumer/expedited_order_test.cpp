@@ -16,6 +16,7 @@ class SingleParentContext final : public ForwardingContext {
                                                           FaceId /*face_id*/) const override {
     return WaitLevel{};
   }
+  [[nodiscard]] bool has_relayed_demand(const GenerationKey& /*key*/) const override { return false; }
   [[nodiscard]] size_t get_max_fetch_count() const override { return 16; }
   [[nodiscard]] bool has_queued_misses() const override { return false; }
   [[nodiscard]] uint16_t get_weight(const ContentId& /*content_id*/) const override { return 1; }

@@ -10,8 +10,10 @@ using testbed::make_symmetric_link;
 class AnswerPolicyTest : public RouterNetworkTest {
  public:
   /// Returns the slower client's goodput as a fraction of its min-cut of 2 x 20 Mbit/s.
-  double measure_butterfly(const RouterOptions& options, Duration second_client_delay) {
-    const testbed::LinkParameters link = make_symmetric_link(20, 20ms);
+  double measure_butterfly(const RouterOptions& options, Duration second_client_delay,
+                           double reverse_rate_mbps = 20) {
+    testbed::LinkParameters link = make_symmetric_link(20, 20ms);
+    link.uplink = make_symmetric_link(reverse_rate_mbps, 20ms).uplink;
     const testbed::HostId origin = add_origin(400);
     const TestRouter& left = add_router({{origin, link}}, options);
     const TestRouter& right = add_router({{origin, link}}, options);
@@ -32,6 +34,8 @@ TEST_F(AnswerPolicyTest, ButterflyReachesEightyPercentOfMinCut) {
   EXPECT_GE(measure_butterfly({}, 0s), 0.80);
 }
 
+TEST_F(AnswerPolicyTest, ButterflyNeedsNoReverseDirections) { EXPECT_GE(measure_butterfly({}, 0s, 1), 0.80); }
+
 TEST_F(AnswerPolicyTest, ButterflyServesLaggingClientFromPartialResults) {
   EXPECT_GE(measure_butterfly({}, 1s), 0.80);
 }
@@ -40,10 +44,11 @@ TEST_F(AnswerPolicyTest, ButterflyKeepsRecodingWhenPartialResultsFillCache) {
   EXPECT_GE(measure_butterfly({.cache_size_bytes = 32 << 20}, 0s), 0.80);
 }
 
-// The shared link then gives each client at most half of its rate.
+// The shared link then gives each client at most half of its rate. With fast reverse directions, the mixer
+// could also carry whole generations from one side to the other.
 TEST_F(AnswerPolicyTest, FullRankOnlyStaysBelowThreeQuartersOfTheButterflyMinCut) {
   const double share =
-      measure_butterfly({.faces = {.hooks = {.edit_interest = testbed::require_full_rank}}}, 0s);
+      measure_butterfly({.faces = {.hooks = {.edit_interest = testbed::require_full_rank}}}, 0s, 1);
   EXPECT_GE(share, 0.40);
   EXPECT_LE(share, 0.75);
 }

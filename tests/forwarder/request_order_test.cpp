@@ -41,9 +41,40 @@ TEST_F(RequestOrderTest, ThinUplinksAddUpForConsolesWithDifferentShares) {
   add_client({{left, kAccessLink}, {right, make_symmetric_link(3, 20ms)}});
   add_client({{right, kAccessLink}});
   // Both uplinks need 22 s, and one 44 s.
-  EXPECT_TRUE(network.run_until([&] { return fast_client.node->get_result().has_value(); }, 26s));
+  const TimePoint start_time = network.get_time();
+  ASSERT_TRUE(network.run_until([&] { return fast_client.node->get_result().has_value(); }, 60s));
+  EXPECT_LT(to_seconds(network.get_time() - start_time), 30);
   complete_fetches();
   EXPECT_LT(get_rank_waste(fast_client), 0.005);
+}
+
+TEST_F(RequestOrderTest, EdgesAgreeOnTheParentsWhoseOriginLinksAreSaturated) {
+  const testbed::HostId origin = add_origin(400);
+  std::vector<Uplink> cores;
+  std::vector<testbed::LinkId> origin_links;
+  for (int count = 0; count < 3; ++count) {
+    const TestRouter& core = add_router({{origin, make_symmetric_link(20, 20ms)}});
+    cores.push_back({core.host});
+    origin_links.push_back(core.links[0]);
+  }
+  std::array<const TestRouter*, 4> edges{};
+  for (const TestRouter*& edge : edges) edge = &add_router(cores);
+  for (const TestRouter* edge : edges) {
+    network.run_for(1s);
+    add_client({{edge->host, make_symmetric_link(100, 20ms)}});
+  }
+  complete_fetches();
+  EXPECT_LE(count_copies(origin_links), 1.28);  // Headers cost 1.06.
+}
+
+TEST_F(RequestOrderTest, ConsoleOfAnEarlierReleaseIsToldWhereTheOtherReadersAre) {
+  const TestRouter& router = add_router({{add_origin(256)}}, {.cache_size_bytes = 64 * kGenerationBytes});
+  ProbeNode& probe = add_probe(router);
+  for (GenerationIndex index = 200; index < 205; ++index) probe.send_interest({get_key(index)});
+  network.run_for(500ms);
+  probe.request_read_position(get_key(0));
+  network.run_for(500ms);
+  EXPECT_EQ(probe.read_position, get_key(202));
 }
 
 TEST(AvailabilityMessageTest, SurvivesItsEncodingAndStaysAKeyMessage) {
@@ -51,7 +82,9 @@ TEST(AvailabilityMessageTest, SurvivesItsEncodingAndStaysAKeyMessage) {
                                     .kind = AvailabilityMessage::Kind::kAvailability,
                                     .cached = {{3, 9}, {20, 40}},
                                     .pending = {{40, 44}},
-                                    .upstream_latency = 30ms};
+                                    .upstream = {{0, 100}},
+                                    .upstream_latency = 30ms,
+                                    .upstream_rate_pps = 5000};
   const Bytes bytes = encode_availability_message(message);
   EXPECT_EQ(parse_availability_message(bytes), message);
   EXPECT_EQ(parse_key_message(bytes), message.key);

@@ -36,11 +36,21 @@ double TestRouter::get_metric(std::string_view name, const std::map<std::string,
 ProbeNode::ProbeNode(const FaceTableOptions& options, const NetworkPath& path)
     : faces_(options), face_id_(faces_.open_face(path)) {
   faces_.set_slice_handler(*this);
+  faces_.add_listener(*this);
 }
 
 const ProbeNode::Request& ProbeNode::send_interest(Interest interest, uint8_t piece_count) {
   interest.counts.fill(piece_count);
   return requests_.emplace_back(Request{faces_.send_interest(face_id_, interest, requests_.size()).value()});
+}
+
+void ProbeNode::request_read_position(const GenerationKey& start) {
+  faces_.send_message(face_id_, MessageChannel::kReadPosition, encode_key_message(start));
+}
+
+void ProbeNode::handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel channel,
+                               ByteSpan message) {
+  if (channel == MessageChannel::kReadPosition) read_position = parse_key_message(message);
 }
 
 void ProbeNode::report_mismatch(const GenerationKey& key) {

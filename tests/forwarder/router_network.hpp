@@ -49,7 +49,7 @@ struct TestClient {
 };
 
 /// A face that sends the Interests of a test and records the outcome of each.
-class ProbeNode final : public Node, private SliceHandler {
+class ProbeNode final : public Node, private SliceHandler, private FaceListener {
  public:
   struct Request {
     RequestId request_id{};
@@ -64,6 +64,9 @@ class ProbeNode final : public Node, private SliceHandler {
   const Request& send_interest(Interest interest, uint8_t piece_count = kGenerationSize);
   void cancel_request(const Request& request) { faces_.cancel_request(face_id_, request.request_id); }
   void close_face() { faces_.close_face(face_id_); }
+
+  /// Asks as a console of release 0.4.0 does. The answer sets `read_position`.
+  void request_read_position(const GenerationKey& start);
   void report_mismatch(const GenerationKey& key);
   void limit_rate(double rate_pps) { faces_.set_receive_rate_limit(face_id_, rate_pps); }
 
@@ -72,7 +75,10 @@ class ProbeNode final : public Node, private SliceHandler {
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override { return faces_.poll(now, sink); }
 
+  std::optional<GenerationKey> read_position;
+
  private:
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void handle_slice(TimePoint now, uint64_t tag, const ReceivedSlice& slice) override;
   void handle_late_slice(FaceId /*face_id*/) override {}
   void handle_request_waiting(TimePoint /*now*/, uint64_t /*tag*/) override {}

@@ -14,9 +14,8 @@ struct RequestRecorder final : FetchOutputListener {
                              GenerationIndex end) override {
     for (GenerationIndex index = begin; index < end; ++index) indexes.push_back(index);
   }
-  void request_read_position(const GenerationKey& /*start*/,
-                             const std::function<void(GenerationIndex)>& handler) override {
-    position_handler = handler;
+  void watch_availability(const ContentId& /*content_id*/, const AvailabilityHandler& handler) override {
+    availability_handler = handler;
   }
   [[nodiscard]] size_t get_window_size() const override { return window_size; }
   void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
@@ -25,7 +24,7 @@ struct RequestRecorder final : FetchOutputListener {
 
   size_t window_size = 160;
   std::vector<GenerationIndex> indexes;
-  std::function<void(GenerationIndex)> position_handler;
+  AvailabilityHandler availability_handler;
 };
 
 class FrameFetcherTest : public testing::Test {
@@ -68,19 +67,24 @@ class FrameFetcherTest : public testing::Test {
   bool is_complete_ = false;
 };
 
-TEST_F(FrameFetcherTest, LongBatchSkipsToTheReadPositionAndFetchesEachGenerationOnce) {
-  constexpr GenerationIndex kPosition = 400;
+TEST_F(FrameFetcherTest, LongBatchSkipsToTheAvailableFramesAndFetchesEachGenerationOnce) {
+  recorder_.window_size = 64;
   start_batch();
   const size_t initial_count = recorder_.indexes.size();
   EXPECT_LE(initial_count, 65);
-  ASSERT_TRUE(recorder_.position_handler);
-  recorder_.position_handler(kPosition);
+  ASSERT_TRUE(recorder_.availability_handler);
+  recorder_.availability_handler({{400, 440}, {500, 520}});
+  answer_requests(80);
+  const size_t later_count = recorder_.indexes.size();
+  recorder_.availability_handler({{200, 240}, {400, 440}});
 
   answer_requests(SIZE_MAX);
   EXPECT_TRUE(is_complete_);
   EXPECT_EQ(frame_counts_, std::vector(kFrameCount, 1));
   EXPECT_EQ(recorder_.indexes.size(), (kFrameCount * kFrameBytes / kGenerationBytes) + 1);
-  EXPECT_NEAR(recorder_.indexes.at(initial_count), kPosition, 2);
+  EXPECT_NEAR(recorder_.indexes.at(initial_count), 400, 2);
+  EXPECT_NEAR(recorder_.indexes.at(initial_count + 70), 528, 4);
+  EXPECT_NEAR(recorder_.indexes.at(later_count), 200, 2);
 }
 
 TEST_F(FrameFetcherTest, RequestsFollowTheWindowOfTheFetch) {

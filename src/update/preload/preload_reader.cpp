@@ -185,9 +185,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     return preloads_->has_generation(key);
   }
 
-  void request_read_position(const GenerationKey& start,
-                             const std::function<void(GenerationIndex)>& handler) override {
-    if (!preloads_->has_earlier_content(start.content_id)) listener_->request_read_position(start, handler);
+  void watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) override {
+    if (!preloads_->has_earlier_content(content_id)) listener_->watch_availability(content_id, handler);
   }
 
   [[nodiscard]] size_t get_window_size() const override { return listener_->get_window_size(); }

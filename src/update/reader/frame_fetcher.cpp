@@ -9,7 +9,7 @@
 namespace rankcast {
 namespace {
 
-/// Limits the generations that a batch requests before a router can have proposed a read position.
+/// Limits the generations that a batch requests before a router can have said what it has.
 constexpr size_t kMaxInitialSlotCount = 64;
 
 /// Beyond this count, a generation that two distant frames share is fetched twice.
@@ -49,8 +49,13 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
   started_count_ = 0;
   start_order_.resize(requests_.size());
   std::iota(start_order_.begin(), start_order_.end(), 0);
-  record_last_uses();
-  request_read_position();
+  later_use_counts_.clear();
+  for (const size_t request_index : start_order_) {
+    const std::vector<GenerationKey> keys = list_generations(request_index);
+    ++later_use_counts_[keys.front()];
+    ++later_use_counts_[keys.back()];
+  }
+  watch_availability();
   start_frames(kMaxInitialSlotCount);
 }
 
@@ -62,34 +67,33 @@ void FrameFetcher::prefetch_range(const Pack& pack, ByteRange range) {
   }
 }
 
-void FrameFetcher::request_read_position() {
-  read_position_ = std::make_shared<std::optional<GenerationKey>>();
+void FrameFetcher::watch_availability() {
   std::map<ContentId, uint64_t> content_bytes;
   for (const auto& [pack, range] : requests_) content_bytes[pack->content->content_id] += range.size_bytes;
-  const auto largest =
+  const auto [content_id, size_bytes] =
       *std::ranges::max_element(content_bytes, {}, [](const auto& entry) { return entry.second; });
-  if (largest.second < uint64_t{Consumer::kMinRotatedRange} * kGenerationBytes) return;
-  listener_->request_read_position(
-      {largest.first, 0}, [position = read_position_, content_id = largest.first](GenerationIndex index) {
-        *position = {content_id, index};
-      });
+  availability_ = std::make_shared<Availability>(Availability{content_id});
+  if (size_bytes < uint64_t{Consumer::kMinUnorderedRange} * kGenerationBytes) return;
+  listener_->watch_availability(content_id, [availability = availability_](const GenerationSet& generations) {
+    availability->generations = generations;
+  });
 }
 
-void FrameFetcher::skip_to_position(const GenerationKey& position) {
+bool FrameFetcher::is_available(size_t request_index) const {
+  const auto& [pack, range] = requests_[request_index];
+  const GenerationKey key{pack->content->content_id, get_generation_range(range).end - 1};
+  const bool shares_generation = request_index == start_order_[started_count_] && slots_.contains(key);
+  return shares_generation ||
+         (key.content_id == availability_->content_id && availability_->generations.contains(key.index));
+}
+
+// Without such a frame, the batch continues behind the last one, as the other readers of the router do.
+void FrameFetcher::skip_to_available_frame() {
+  if (availability_->generations.is_empty()) return;
   const std::span unstarted = std::span(start_order_).subspan(started_count_);
-  std::ranges::rotate(unstarted, std::ranges::find_if(unstarted, [&](size_t request_index) {
-                        const GenerationKey key = list_generations(request_index).back();
-                        return key.content_id == position.content_id && key.index >= position.index;
-                      }));
-  record_last_uses();
-}
-
-void FrameFetcher::record_last_uses() {
-  last_uses_.clear();
-  for (size_t index = 0; index < start_order_.size(); ++index) {
-    const std::vector<GenerationKey> keys = list_generations(start_order_[index]);
-    last_uses_[keys.front()] = last_uses_[keys.back()] = index;
-  }
+  const auto frame = std::ranges::find_if(unstarted, std::bind_front(&FrameFetcher::is_available, this));
+  if (frame == unstarted.end()) availability_->generations = {};
+  std::ranges::rotate(unstarted, frame);
 }
 
 std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
@@ -104,8 +108,8 @@ std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) 
 // A frame keeps its slots until its handler has returned, so a slow disk slows the download.
 void FrameFetcher::start_frames(size_t max_slot_count) {
   max_slot_count = std::min(max_slot_count, listener_->get_window_size());
-  if (const auto position = std::exchange(*read_position_, std::nullopt)) skip_to_position(*position);
   while (started_count_ < requests_.size()) {
+    skip_to_available_frame();
     const size_t slot_count = slots_.size() - idle_slot_count_ +
                               (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
     if (slot_count >= max_slot_count && !missing_counts_.empty()) return;
@@ -130,6 +134,8 @@ void FrameFetcher::start_frame(size_t request_index) {
     pack.is_optional ? listener_->request_optional_generation(pack.content, key.index)
                      : listener_->request_content_range(pack.content, key.index, key.index + 1);
   }
+  --later_use_counts_.at(keys.front());
+  --later_use_counts_.at(keys.back());
   // The generations at the ends of a batch stay, because a later batch can read the adjacent section.
   if (request_index == 0) ++slots_.at(keys.front()).user_count;
   if (request_index + 1 == requests_.size()) ++slots_.at(keys.back()).user_count;
@@ -173,8 +179,8 @@ void FrameFetcher::finish_frame(TimePoint now, size_t request_index) {
   missing_counts_.erase(request_index);
   for (const GenerationKey& key : list_generations(request_index)) {
     if (--slots_.at(key).user_count > 0) continue;
-    const auto last_use = last_uses_.find(key);
-    const bool has_later_use = last_use != last_uses_.end() && last_use->second >= started_count_;
+    const auto use_count = later_use_counts_.find(key);
+    const bool has_later_use = use_count != later_use_counts_.end() && use_count->second > 0;
     if (has_later_use && idle_slot_count_ < kMaxIdleSlotCount) {
       ++idle_slot_count_;
     } else {

@@ -7,6 +7,7 @@
 
 #include "client/disk_tasks.hpp"
 #include "client/file_output.hpp"
+#include "content/generation_set.hpp"
 #include "tree/byte_range.hpp"
 #include "tree/frame.hpp"
 
@@ -25,7 +26,7 @@ class FrameFetcher {
   FrameFetcher(DiskTasks& tasks, FetchOutputListener& listener) : tasks_(&tasks), listener_(&listener) {}
 
   /// Starts a batch. The previous one must be complete. Each generation is fetched once, and frames complete
-  /// in roughly the order of `requests`. A long batch may skip to the other readers of a router, and wrap
+  /// in roughly the order of `requests`. A long batch skips to the frames that a scarce router has, and wraps
   /// around.
   void fetch_frames(std::vector<FrameRequest> requests, FrameHandler handle_frame,
                     DiskTasks::Completion completion);
@@ -54,10 +55,15 @@ class FrameFetcher {
     size_t user_count = 0;  ///< Started frames that are not yet decoded.
   };
 
+  struct Availability {
+    ContentId content_id;
+    GenerationSet generations;  ///< Cleared when no unstarted frame is in it.
+  };
+
   [[nodiscard]] std::vector<GenerationKey> list_generations(size_t request_index) const;
-  void request_read_position();
-  void skip_to_position(const GenerationKey& position);
-  void record_last_uses();
+  void watch_availability();
+  [[nodiscard]] bool is_available(size_t request_index) const;
+  void skip_to_available_frame();
   void start_frames(size_t max_slot_count = SIZE_MAX);
   void start_frame(size_t request_index);
   void process_frame(size_t request_index);
@@ -78,11 +84,11 @@ class FrameFetcher {
   size_t started_count_ = 0;
   std::map<size_t, size_t> missing_counts_;  ///< Of generations, for each frame that is in progress.
 
-  /// The index in `start_order_` of the last request that starts or ends in each generation.
-  std::map<GenerationKey, size_t> last_uses_;
+  /// How often an unstarted request starts or ends in each generation.
+  std::map<GenerationKey, size_t> later_use_counts_;
 
-  /// A router's answer, which can arrive after the batch or this object has ended.
-  std::shared_ptr<std::optional<GenerationKey>> read_position_;
+  /// A router's answer can arrive after the batch or this object has ended.
+  std::shared_ptr<Availability> availability_;
 };
 
 }  // namespace rankcast
