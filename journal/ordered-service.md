@@ -65,3 +65,20 @@ A table of debts per address was planned, and dropped: carrier NAT would pass on
 protects the others. What must be bounded is a liar's effect on the *model*: the lead that a departed console keeps (at most what the router sent it), the backlog and the demand (4 times the upper quintile),
 and the bytes beyond the declared size. On a fluid port, 9 kinds of lie by 10% of the consoles leave every honest one within 1.1 times its time under equal sharing. Overstated rates cost most of the gain (1.14).
 A client that downloads without end under new fetch IDs keeps the front, as if it had opened several faces.
+
+## Results
+
+[performance.md](../docs/performance.md#ordered-service) has the figures. On real processes, the mean is 1.50 to 1.53 times shorter than with 0.4.0. In an earlier such run, a fetch spent 32% of its time at
+the rate of its link, 54% waiting in the order and 12% sharing the port. With `--egress-limit`, 3 workers and 16 console processes, the 4 consoles of 0.4.0 took 30.6 s beside ordered ones, and 33.6 s with equal
+shares (2 runs each). Fetches of 1 MB take 1.6 s in an ordered crowd and 3.4 s in an equal one (simulated).
+
+## What stands in the way
+
+- **Several routers.** Random crowds on one port have a mean ratio of 1.05 to 1.2, and those on many ports with hotspots 1.3 to 1.66. `four-ports` varies from 42.5 to 45.3 s with the console's choice of routers; its limit is 42.7.
+  Each router has its own deadline for a console, and they differ by 10 s and more, so a console is often served on one link only.
+- **Full aggregation links** look like a port for as long as the served consoles happen to cover all of them. Utilization is about 0.97 both there and at a true port with few served consoles, so no threshold
+  separates them. `shared8` has a mean of 82 s instead of 103 s, but its last console is 3% later, and the worst in `full-cells-mixed` up to 15%. Deadlines per group of faces would make ordering right there.
+- **The release at the end of an attempt.** 300 consoles on three ports, of which one falls to a twentieth, send 1.17 bytes per byte instead of 1.11 with equal shares, and the worst port drops 12% instead of 6%.
+  A second port stays overloaded after the release. Raising the load in steps gave 1.14 and 14%, and made `shared8` worse, so it is not adopted. Resumed faces should probably restart under the joining limit.
+- **The start.** A newcomer needs about 1 s to measure its link, and 1 to 2 s to reach it. That is 3 to 5 s on fetches whose ordered time is 5 s, and nothing on a patch of 6 GB.
+- **Fair queueing** at the port makes the dispersion of a burst show the share instead of the link.
