@@ -15,7 +15,8 @@ EXIT_PASSED, EXIT_FAULT, EXIT_SKIPPED = 0, 1, 77
 REQUIRED_DEVICES = {"/dev/loop-control": r"Volume|mount_xfs|loop", "/dev/fuse": r"exfat|ntfs|bindfs"}
 # These pin their processes, or compare times that a concurrent case can double.
 EXCLUSIVE_CASES = {"small_fetch_exceeds_factor_two_in_burst_loss", "starved_host_delays_waiting_consoles",
-                   "tcp_crowd_never_reconnects_after_pause", "kernel_tcp_starves_console"}
+                   "tcp_crowd_never_reconnects_after_pause", "kernel_tcp_starves_console",
+                   "referrals_starve_consoles_behind_saturated_parent"}
 
 
 class FaultDetected(AssertionError):
