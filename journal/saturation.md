@@ -70,6 +70,12 @@ Considered and not built:
 
 **What got worse.** Without a port, p1 fell from 0.43 to 0.33, and with 30,000 consoles from 0.32 to 0.02, with silent faces. A round then lasts over 200 ms. We think that a console
 that suspects loss allows only pairs, and measures too little ever to change its mind. `kMinTurnRatePps` now lets a turn carry 100 packets per second of waiting.
+That gave only 0.07 to 0.08, and 0.09 to 0.11 without TCP consoles, in 3 runs each on a busier host and with the fault below. Faces still go silent, so the guess is at best incomplete.
+One worker with 3,750 consoles does not show the problem, with or without the rule (p1 0.5).
+
+**A lost burst looked like a defective network card.** `SegmentationValidator` was added after the table above was measured. It ends segmentation offload after 16 consecutive
+losses, and a full port drops a burst of 32 whole. Single datagrams then saturated the workers: 34.7 Gbit/s from 8 full cores, at a wire of 1.16. A busy sender now needs 256 losses.
+On one worker, that restored 9.4 Gbit/s per core from 4.9, and wire 1.08 from 1.19 (one run each). Eight workers were not measured again.
 
 ## What stands in the way
 

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "base/send_queues.hpp"
+#include "face/udp/segmentation_validator.hpp"
 #include "tests/face/face_fixture.hpp"
 #include "wire/control_packet.hpp"
 #include "wire/packet_protection.hpp"
@@ -91,6 +92,14 @@ TEST_F(BusySenderTest, QueuedDataForARouterKeepsItsOrderAndItsTags) {
 TEST_F(BusySenderTest, ClientAllowsLongerBurstsAndUsesNoQueue) {
   EXPECT_EQ(transfer_generations(Role::kClient), 0);
   EXPECT_GT(max_burst_packets_, 0);
+}
+
+TEST(BusySegmentationTest, OnlyManyLostBurstsDisableTheOffload) {
+  SegmentationValidator validator;
+  validator.handle_loss_report({.run_lengths = {10, 2 * kMaxBurstDatagrams, 10}}, 1000, true);
+  EXPECT_TRUE(validator.is_validated());
+  validator.handle_loss_report({.run_lengths = {0, 5 * kMaxBurstDatagrams}}, 1000, true);
+  EXPECT_FALSE(validator.is_validated());
 }
 
 }  // namespace

@@ -5,6 +5,10 @@ namespace {
 
 // A false alarm costs about two round trips without offload.
 constexpr uint64_t kMaxConsecutiveLosses = 16;
+
+// A full queue drops whole bursts, and those of a busy sender are long. False alarms would saturate it.
+constexpr uint64_t kMaxBusyConsecutiveLosses = 256;
+
 constexpr uint64_t kFirstPairDistance = 16;
 constexpr size_t kPairPackets = 2;
 
@@ -22,7 +26,9 @@ bool SegmentationValidator::begin_run(uint64_t sequence_number, size_t count) {
   return true;
 }
 
-void SegmentationValidator::handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number) {
+void SegmentationValidator::handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number,
+                                               bool is_sender_busy) {
+  const uint64_t max_loss_count = is_sender_busy ? kMaxBusyConsecutiveLosses : kMaxConsecutiveLosses;
   for (size_t index = 0; index < report.run_lengths.size(); ++index) {
     const uint32_t count = report.run_lengths[index];
     if (count == 0) continue;
@@ -33,7 +39,7 @@ void SegmentationValidator::handle_loss_report(const LossReportFrame& report, ui
       is_validated_ = !is_lost;
       next_probe_number_ = pending_probe_number_ + (pending_probe_number_ - first_single_number_);
       pending_probe_number_ = UINT64_MAX;
-    } else if (is_validated_ && consecutive_loss_count_ >= kMaxConsecutiveLosses) {
+    } else if (is_validated_ && consecutive_loss_count_ >= max_loss_count) {
       is_validated_ = false;
       first_single_number_ = next_sequence_number;
       next_probe_number_ = next_sequence_number + kFirstPairDistance;

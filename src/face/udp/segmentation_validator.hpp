@@ -18,7 +18,8 @@ class SegmentationValidator {
   bool begin_run(uint64_t sequence_number, size_t count);
 
   /// `next_sequence_number` is that of the first packet that has not been sent.
-  void handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number);
+  void handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number,
+                          bool is_sender_busy = false);
 
  private:
   bool is_validated_ = true;
