@@ -116,7 +116,7 @@ class Workload:
 
     def _create_source(self, name: str, size_bytes: int, generator: random.Random) -> Path:
         path = self._write_source(size_bytes, generator)
-        self._sources.setdefault(name, []).append(path)
+        self._sources[name] = [*self._sources.get(name, []), path]  # A client must never see an empty list.
         return path
 
     def _publish_without_faults(self, origins: list[str], phase: str) -> None:
