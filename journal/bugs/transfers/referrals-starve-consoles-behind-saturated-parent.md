@@ -28,3 +28,9 @@ console starts about one session per second.
 ## Test
 
 `SaturatedUplinkTest.WaitingConsoleUsesFourOfItsRouters`.
+
+## Under CPU contention
+
+On a machine with a load above 200, the case failed in 8 of 8 concurrent runs, and with release 0.4.0 in 4 of 6. In one traced failure, the parent's uplink fell from 650 to 300 slices per second
+while a compiler ran on the same cores, and no slice was wasted. We have not found why the rate stayed low. That run limited the opening of
+further routers behind a saturated upstream to fetches of 64 MiB or more, so that rule is not the cause, and we did not keep the limit.
