@@ -69,6 +69,19 @@ fetches, 2,666 uninstalls, 3,428 copies and 4,150 commits of staged versions, 1,
 
 On release 0.4.0, the same test without statements, uninstalls, staging and overrides, and with a channel for every fetch, fails for 40 of 40 seeds, 36 times with a missing or wrong file. Without copies too, it fails for 38.
 
+## Review
+
+A model that had not written the code found these with the real programs. The model test had missed them because its player never removes a file or restores a backup, and it has no record of an earlier release.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `uninstall` of a record of 0.4.0 also deleted another component | The rule for that release's commit logs replaces each record whose names it includes, and its names are guesses | Exit 7 until a fetch has identified the record |
+| After a backup was restored in place, an update deleted a file of another component and kept a stale one | The later `products` won over the backup's `.rankcast-components` | The copy wins for its components. Ignoring `products` would lose the later components of a backup that is copied over them. The old rule stays while any record is from an earlier release, which does not update the copy |
+| With a pack's file deleted, or the output emptied, `fetch` and `verify` of the game exited 0 without that file | Both read only the store | `verify` reports it, and `fetch` installs the game's file. Exit 7 was the alternative, but a launcher repairs the game first |
+| `uninstall` of a pack exited 0 and left its file in a game of 0.4.0 | The game's file had been displaced, not overridden | Exit 7, with the name to fetch |
+| `installed` showed `/game/9` for `/game/10` of 0.4.0 | It took the last name in byte order | It shows all names |
+| `--exclude` with `a,b`, an absolute path or `//` published the files silently | They match nothing | A warning, or exit 2 if no path can match |
+
 ## Cost
 
 Real processes on two shared cores, over loopback; 20,000 small files and one of 100 MB; three alternating runs.

@@ -232,7 +232,8 @@ Recovery recover_output(const std::filesystem::path& output_path);
 Outcome commit_output(const std::filesystem::path& output_path);
 
 struct InstalledComponent {
-  /// PRODUCT/COMPONENT or, without a statement, a name by which it was fetched.
+  /// PRODUCT/COMPONENT or, without a statement, its name. If a release before 0.5.0 has installed it, each
+  /// name that it can have, separated by " or ".
   std::string name;
   std::string version_name;  ///< Empty if a release before 0.5.0 has installed it.
   std::string channel;       ///< Of its last fetch. Empty if that was by name.

@@ -39,6 +39,10 @@ Result<> check_pattern(const std::string& pattern) {
     problem = "has **; a pattern without a slash matches at any depth, and a directory includes its entries";
   } else if (pattern.find('\\') != std::string::npos) {
     problem = "has a backslash; separate names with /, and write [*] for a literal *";
+  } else if (const std::string path = '/' + pattern + '/'; pattern.find("//") != std::string::npos ||
+                                                           path.find("/../") != std::string::npos ||
+                                                           path.find("/./", 1) != std::string::npos) {
+    problem = "can match no path, because it has an empty name, . or ..; write it relative to the directory";
   }
   if (problem == nullptr) return {};
   return make_error(ErrorCode::kInvalidArgument, "--exclude \"{}\" {}", pattern, problem);
@@ -73,7 +77,7 @@ Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::f
 Result<SourceListing> list_source_directory(FileSystem& file_system, const std::filesystem::path& root,
                                             std::span<const std::string> excluded_patterns) {
   for (const std::string& pattern : excluded_patterns) RANKCAST_RETURN_IF_ERROR(check_pattern(pattern));
-  SourceListing listing;
+  SourceListing listing{.unmatched_patterns = {excluded_patterns.begin(), excluded_patterns.end()}};
   std::vector<EntryDescription> entries;
   std::vector<std::string> prefixes{""};
   while (!prefixes.empty()) {
@@ -84,10 +88,12 @@ Result<SourceListing> list_source_directory(FileSystem& file_system, const std::
     std::erase_if(*names, [&](const std::string& name) {
       const std::string path = prefix + name;
       // The source can be an installation.
-      const bool is_excluded = path.starts_with(kPortableRecordsName) || path == kOverriddenDirectoryName ||
-                               std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) {
-                                 return matches_pattern(file_system, root, path, pattern);
-                               });
+      bool is_excluded = path.starts_with(kPortableRecordsName) || path == kOverriddenDirectoryName;
+      for (const std::string& pattern : excluded_patterns) {
+        if (!matches_pattern(file_system, root, path, pattern)) continue;
+        is_excluded = true;
+        std::erase(listing.unmatched_patterns, pattern);
+      }
       if (is_excluded) listing.excluded_paths.push_back(path);
       return is_excluded;
     });

@@ -8,6 +8,7 @@ namespace rankcast {
 struct SourceListing {
   FileTable files;                          ///< It has no hashes.
   std::vector<std::string> excluded_paths;  ///< Without the entries of an excluded directory.
+  std::vector<std::string> unmatched_patterns;
 };
 
 /// It follows no symbolic link under `root`. For `excluded_patterns`, see docs/updates.md.

@@ -134,6 +134,7 @@ Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesyst
     RANKCAST_RETURN_IF_ERROR(listing);
     tree.files = std::move(listing->files);
     tree.excluded_paths = std::move(listing->excluded_paths);
+    tree.unmatched_patterns = std::move(listing->unmatched_patterns);
   }
   const Result<Digest> initial_statuses = hash_file_statuses(tree);
   RANKCAST_RETURN_IF_ERROR(initial_statuses);

@@ -36,6 +36,7 @@ struct SourceTree {
   ChunkTable chunks;
   std::optional<Digest> file_hash;  ///< Set if `root` is a file.
   std::vector<std::string> excluded_paths;
+  std::vector<std::string> unmatched_patterns;
 
   [[nodiscard]] std::filesystem::path get_path(const TreeEntry& entry) const {
     return file_hash ? root : root / entry.get_path();

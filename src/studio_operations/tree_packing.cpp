@@ -261,6 +261,7 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
       list_alias_contents(footer, dependencies),        rollbacks.take_deltas(),
       describe_lineage(index, pack_options.key, bases), find_link_beside_windows_program(source.files)};
   std::ranges::transform(fetched_bases.manifests, std::back_inserter(packed.required_bases), get_reference);
+  packed.unmatched_patterns = source.unmatched_patterns;
   packed.statement = footer.statement;
   if (footer.statement)
     packed.unadopted_base_names = list_unadopted_bases(*footer.statement, base_descriptions);

@@ -38,6 +38,7 @@ struct PackedSource {
   std::vector<Manifest> unreadable_bases;  ///< Under the embargo of an earlier key, so they have no deltas.
   std::optional<ComponentStatement> statement;
   std::vector<std::string> unadopted_base_names;  ///< See list_unadopted_bases().
+  std::vector<std::string> unmatched_patterns;    ///< Of TreeArguments::excluded_patterns.
   std::optional<VersionPreview> preview;
 };
 

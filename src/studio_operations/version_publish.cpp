@@ -199,6 +199,8 @@ void warn_about_tree(const PublisherContext& context, const std::string& name, c
         fmt::format("Windows cannot install {}, because {} is a symbolic link; replace it with a copy", name,
                     *tree.uninstallable_link_path));
   }
+  for (const std::string& pattern : tree.unmatched_patterns)
+    context.handle_warning(fmt::format("--exclude \"{}\" matches no entry of {}", pattern, name));
   for (const Manifest& base : tree.unreadable_bases) {
     context.handle_warning(
         fmt::format("this --key cannot read {0} before its release, so {1} has deltas only from its public "

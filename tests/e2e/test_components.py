@@ -185,6 +185,70 @@ def test_commit_installs_nothing_if_the_channel_of_one_staged_component_has_move
 
 
 def test_exclusion_that_would_match_less_than_it_seems_to_is_refused(console):
-    for pattern, cause in (("**/*.pdb", "**"), ("*.pdb\r", "white space"), ("bin\\*.pdb", "backslash")):
+    for pattern, cause in (("**/*.pdb", "**"), ("*.pdb\r", "white space"), ("bin\\*.pdb", "backslash"),
+                           ("bin//x", "no path"), ("../bin", "no path"), ("bin/./x", "no path")):
         publish = console.publish_files("/game/1", {"bin/x/a.pdb": ""}, "--exclude", pattern, expected_code=2)
         assert cause in publish.read_stderr()
+
+
+def test_exclusion_that_matches_nothing_has_a_warning(console):
+    message = console.publish_files("/game/1", {"a.pdb": "", "game": "1"}, "--exclude=*.pdb,*.log",
+                                    "--exclude=*.pdb", "--exclude=./a.*").read_stderr()
+    assert message.count("matches no entry") == 1 and '"*.pdb,*.log" matches no entry' in message
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_overridden_file_is_installed_while_its_override_is_missing(console, is_emptied):
+    for number in (1, 2):
+        console.publish_files(f"/game/{number}", {"game": "1", "data/textures": f"low {number}"},
+                              component="game")
+    console.publish_files("/hd/1", {"data/textures": "high!"}, "--priority=1", component="hd")
+    for name in ("/game/1", "/hd/1"):
+        console.fetch_name(name)
+    shutil.rmtree(console.output_path if is_emptied else console.output_path / "data")
+    console.output_path.mkdir(exist_ok=True)
+    report = console.run_command("verify", "/game/1", "--via", console.router.address, "--trust",
+                                 console.network.keys.public_key, expected_code=7)
+    assert {"path": "data/textures", "reason": "missing"} in report["damaged"]
+    for name, expected in (("/game/1", "low 1"), ("/game/2", "low 2"), ("/hd/1", "high!"),
+                           ("/game/1", "high!")):
+        console.fetch_name(name)
+        assert console.read_files() == {"game": "1", "data/textures": expected}
+    console.run_command("uninstall", "starfall/hd")
+    assert console.read_files() == {"game": "1", "data/textures": "low 1"}
+
+
+@pytest.mark.parametrize("is_copied_over", [False, True])
+def test_backup_that_is_restored_beside_later_records_updates_like_the_original(console, is_copied_over):
+    console.publish_files("/game/1", {"game": "1", "old": "1", "moon.dll": "1", "mars.dll": "1"},
+                          component="game")
+    console.publish_files("/game/2", {"game": "2", "moon.dll": "1", "mars.dll": "1"},
+                          component="game")
+    console.publish_files("/game/3", {"game": "3"}, component="game")
+    for component in ("moon", "mars"):
+        console.publish_files(f"/{component}/1", {f"{component}.dll": "1"}, component=component)
+    for name in ("/game/1", "/moon/1"):
+        console.fetch_name(name)
+    backup_path = shutil.copytree(console.output_path, console.network.make_path("backup"))
+    console.run_command("uninstall", "starfall/moon")
+    for name in ("/game/2", "/mars/1"):
+        console.fetch_name(name)
+    if not is_copied_over:
+        shutil.rmtree(console.output_path)
+    shutil.copytree(backup_path, console.output_path, dirs_exist_ok=True)
+    assert "/game/1" in [row["version"] for row in console.run_command("installed")["components"]]
+    console.fetch_name("/game/3")
+    assert console.read_files() == {"game": "3", "moon.dll": "1", "mars.dll": "1"}
+
+
+def test_uninstall_refuses_to_keep_a_file_that_has_displaced_that_of_another_version(console):
+    console.publish_files("/game/1", {"textures": "low"}, component=None)
+    console.publish_files("/hd/1", {"textures": "high", "hd": "1"}, component="hd")
+    for name in ("/game/1", "/hd/1"):
+        console.fetch_name(name)
+    assert "fetch /game/1 first" in run_rankcast("uninstall", console.output_path, "starfall/hd",
+                                                 expected_code=7).stderr
+    console.fetch_name("/game/1")
+    console.run_command("uninstall", "starfall/hd")
+    assert (console.output_path / "textures").read_text() == "low"
+    assert not (console.output_path / "hd").exists()

@@ -135,7 +135,31 @@ class ComponentOverlay {
       RANKCAST_RETURN_IF_ERROR(store_.copy_file(plan_->root.path / path, content));
     }
     removals_.erase(path);
-    return restore_supplied_file(path);
+    RANKCAST_RETURN_IF_ERROR(restore_supplied_file(path));
+    return restored_files_.contains(path) ? Result<>() : replace_missing_override(entry);
+  }
+
+  /// The overridden `entry` is also installed at its path while the supplier's file is missing there.
+  Result<> replace_missing_override(const TreeEntry& entry) {
+    const std::string path = entry.get_path();
+    const auto status = inspector_.get_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (*status) {
+      // Only the file of a replaced version is outdated. These checks avoid reading the supplier's file.
+      const std::optional<ListedFile> replaced = find_supplied_file(installed_.replaced, path);
+      if (!replaced || replaced->get_content().size_bytes != (*status)->size_bytes ||
+          replaced->get_content() == get_listed_content(index_->files, entry) ||
+          replaced->get_content() == find_supplied_file(installed_.others, path).value().get_content())
+        return {};
+      const auto occupant = describe_occupant(path);
+      RANKCAST_RETURN_IF_ERROR(occupant);
+      if (!*occupant || !is_replaced_content(**occupant)) return {};
+    }
+    if (!own_record_) own_record_ = VersionRecord{plan_->provenance, index_->files};
+    const TreeEntry& own_entry = own_record_->files.get_entries()[index_->files.get_entry_index(entry)];
+    has_new_changes_ = true;
+    restored_files_.emplace(path, ListedFile{&*own_record_, &own_entry});
+    return replace_published_occupant(path);
   }
 
   /// For a path of a replaced version that the new one lacks.
@@ -273,6 +297,7 @@ class ComponentOverlay {
   std::map<std::string, Removal, std::greater<>> removals_;
   std::set<const TreeEntry*> hidden_entries_;
   std::map<std::string, ListedFile> restored_files_;
+  std::optional<VersionRecord> own_record_;  ///< Owns those `restored_files_` that this version lists.
   PathList listed_spellings_;
   bool has_new_changes_ = false;  ///< They need a location.
 };

@@ -6,7 +6,7 @@
 namespace rankcast {
 
 /// Returns the name by which uninstall_version() selects the version: PRODUCT/COMPONENT or, without a
-/// statement, the name of the version.
+/// statement, the name of the version. A record of an earlier release has each possible name.
 std::string get_installed_name(const Provenance& provenance);
 
 /// Deletes what only that version lists, and restores the files that it has overridden. Returns the displaced

@@ -67,8 +67,14 @@ class TreeVerifier final : public TreeOutput {
               .summary = summarize_tree(index.files, index.file_hash)};
     for (const TreeEntry& entry : index.files.get_entries()) {
       const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
-      const bool has_mode = !local.has_fixed_mode && !index.file_hash &&
-                            !local_->get_root().overridden_files.contains(entry.get_path());
+      const bool is_overridden = local_->get_root().overridden_files.contains(entry.get_path());
+      // The scan has read the copy in the store instead.
+      if (is_overridden &&
+          target_.file_system->get_link_status(target_.path / entry.get_path()) == std::nullopt) {
+        report.damaged_entries.push_back({entry.get_path(), describe_damage(entry.type, {})});
+        continue;
+      }
+      const bool has_mode = !local.has_fixed_mode && !index.file_hash && !is_overridden;
       if (local.has_same_content && (local.type == entry.type || !has_mode)) continue;
       report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.get_path(),
                                         describe_damage(entry.type, local)});

@@ -33,19 +33,44 @@ void write_record_fields(BlockWriter& blocks, const VersionRecord& record, const
   write_string_list(blocks, record.retired_directories);
 }
 
+Result<Bytes> read_portable_fields(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const std::filesystem::path path = output_path / kPortableRecordsName;
+  return file_system.get_link_status(path).value_or(std::nullopt).value_or(FileStatus()).is_regular_file
+             ? read_state_file(file_system, path)
+             : Bytes();
+}
+
+/// The output's copy differs from `fields` if a backup has been restored there, and then describes the files.
+/// The other components of `fields` stay, because the backup can have been copied over their files.
+std::vector<VersionRecord> merge_portable_records(FileSystem& file_system,
+                                                  const std::filesystem::path& output_path,
+                                                  const Bytes& fields) {
+  std::vector<VersionRecord> records = parse_version_records(fields);
+  // Earlier releases do not update the copy.
+  if (records.empty() ||
+      std::ranges::any_of(records, &Provenance::is_from_earlier_release, &VersionRecord::provenance))
+    return records;
+  const Bytes portable_fields = read_portable_fields(file_system, output_path).value_or(Bytes());
+  if (portable_fields == fields) return records;
+  std::vector<VersionRecord> restored_records = parse_version_records(portable_fields);
+  for (const VersionRecord& restored : restored_records) {
+    std::erase_if(records, [&](const VersionRecord& record) {
+      return !restored.provenance.is_from_earlier_release &&
+             replaces_version(restored.provenance, record.provenance);
+    });
+  }
+  std::ranges::move(records, std::back_inserter(restored_records));
+  return restored_records;
+}
+
 /// Rebuilds the records from a copy or else, without their names, from the cached indexes.
 Result<std::vector<VersionRecord>> rebuild_records(FileSystem& file_system,
                                                    const std::filesystem::path& directory,
                                                    const std::filesystem::path& output_path) {
   auto records = read_state_file(file_system, directory / kRecordsCopyName).map(parse_version_records);
   if (!records || !records->empty()) return records;
-  if (file_system.get_link_status(output_path / kPortableRecordsName)
-          .value_or(std::nullopt)
-          .value_or(FileStatus())
-          .is_regular_file) {
-    records = read_state_file(file_system, output_path / kPortableRecordsName).map(parse_version_records);
-    if (!records || !records->empty()) return records;
-  }
+  records = read_portable_fields(file_system, output_path).map(parse_version_records);
+  if (!records || !records->empty()) return records;
   for (const std::filesystem::path& path : list_index_paths(file_system, directory)) {
     Result<TreeIndex> index = parse_tree_index(read_whole_file(file_system, path).value_or(Bytes()));
     if (!index) continue;
@@ -61,7 +86,9 @@ Result<std::vector<VersionRecord>> rebuild_records(FileSystem& file_system,
 Result<std::vector<VersionRecord>> read_record_files(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::filesystem::path& output_path) {
-  auto records = read_state_file(file_system, directory / kRecordsName).map(parse_version_records);
+  auto records = read_state_file(file_system, directory / kRecordsName).map([&](const Bytes& fields) {
+    return merge_portable_records(file_system, output_path, fields);
+  });
   RANKCAST_RETURN_IF_ERROR(records);
   const auto path_list = file_system.get_link_status(directory / kFormat1PathListName);
   RANKCAST_RETURN_IF_ERROR(path_list);

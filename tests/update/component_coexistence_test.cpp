@@ -1,0 +1,106 @@
+// Conflicts between components, outputs without records, and records of earlier releases.
+#include <gmock/gmock.h>
+
+#include "tests/update/tree_fixture.hpp"
+#include "update/commit/uninstallation.hpp"
+
+namespace rankcast {
+namespace {
+
+class ComponentCoexistenceTest : public TreeFixture {
+ protected:
+  ComponentCoexistenceTest() { channel_name.clear(); }
+
+  static Snapshot make_text_files(const std::map<std::string, std::string>& texts) {
+    Snapshot files;
+    for (const auto& [path, text] : texts) files[path] = {EntryType::kFile, text};
+    return make_directory_snapshot(files);
+  }
+
+  Version publish_component(const std::string& label, const Snapshot& files,
+                            const std::vector<Version>& bases = {}) {
+    return publish_tree(files, bases, {}, {"starfall", label});
+  }
+
+  void replace_output(const Snapshot& files) {
+    disk = {};
+    write_snapshot(disk, files);
+  }
+};
+
+TEST_F(ComponentCoexistenceTest, FileDisplacesOnlyTheDirectoryThatHasReplacedIt) {
+  const Snapshot game = make_text_files({{"config", "a"}, {"world.pak", "b"}});
+  const Version game_version = publish_component("game", game);
+  const Version expansion = publish_component("moon", make_text_files({{"config/moon/main", "c"}}));
+  ASSERT_TRUE(install_version(game_version) && install_version(expansion));
+  expect_installation(game_version, game);
+  EXPECT_TRUE(disk.get_status("/games/output.rankcast/displaced/config/moon/main.1").value());
+
+  replace_output({});
+  ASSERT_TRUE(install_version(expansion));
+  const Result<uint64_t> result = install_version(game_version);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("another component"));
+}
+
+TEST_F(ComponentCoexistenceTest, FileAndDirectoryThatDifferInCaseDoNotConflict) {
+  const Version game = publish_component("game", make_text_files({{"LICENSE", "a"}}));
+  const Version expansion = publish_component("moon", make_text_files({{"license/moon", "b"}}));
+  ASSERT_TRUE(install_version(game));
+  for (const Version& version : {expansion, game})
+    expect_installation(version, make_text_files({{"LICENSE", "a"}, {"license/moon", "b"}}));
+}
+
+TEST_F(ComponentCoexistenceTest, OutputWithoutRecordsLosesOnlyFilesOfABaseOfTheSameComponent) {
+  const Snapshot game = make_text_files({{"game", "1"}, {"world.pak", "a"}});
+  const Snapshot first = make_text_files({{"game", "2"}, {"old.pak", "b"}});
+  const Snapshot second = make_text_files({{"game", "3"}, {"new.pak", "c"}});
+  const Version base = publish_component("moon", first, {publish_component("game", game)});
+  const Version version = publish_component("moon", second, {base});
+  replace_output(first);
+  expect_installation(version, second);
+
+  for (auto [expansion, expected] : {std::pair(base, first), std::pair(version, second)}) {
+    replace_output(game);
+    expected.insert(game.begin(), game.end());
+    expect_installation(expansion, expected);
+  }
+}
+
+TEST_F(ComponentCoexistenceTest, UninstallOfAMergedRecordOfAnEarlierReleaseKeepsTheOtherComponent) {
+  const Version game = publish_component("game", make_text_files({{"game", "1"}}));
+  const Version expansion = publish_component("moon", make_text_files({{"moon", "1"}}));
+  ASSERT_TRUE(install_version(expansion));
+  {
+    const TreeIndex index = fetch_base(expansion).index;
+    const Provenance merged{.names = {game->name, expansion->name}, .is_from_earlier_release = true};
+    ASSERT_TRUE(write_version_record(StateDirectory::open(disk, kOutputPath).value(), merged, &index));
+  }
+  const Snapshot both = make_text_files({{"game", "1"}, {"moon", "1"}});
+  expect_installation(game, both);
+  const std::string name =
+      get_installed_name(read_version_records(disk, kOutputPath).value().back().provenance);
+  EXPECT_EQ(name, fmt::format("{} or {}", game->name, expansion->name));
+  const auto result = uninstall_version(disk, kOutputPath, name);
+  EXPECT_TRUE(!result && result.error().code == ErrorCode::kConflict);
+  EXPECT_EQ(read_snapshot(disk), both);
+
+  expect_installation(expansion, both);
+  ASSERT_TRUE(uninstall_version(disk, kOutputPath, "starfall/moon"));
+  EXPECT_EQ(read_snapshot(disk), make_text_files({{"game", "1"}}));
+}
+
+// Release 0.3.0 keeps the fields of a provenance when it installs other files.
+TEST_F(ComponentCoexistenceTest, StatementOfARecordHoldsOnlyForItsFiles) {
+  ASSERT_TRUE(install_version(publish_component("game", make_text_files({{"game", "1"}}))));
+  const Snapshot other = make_text_files({{"moon", "1"}});
+  const TreeIndex index = fetch_base(publish_component("moon", other)).index;
+  const Provenance provenance = read_version_records(disk, kOutputPath).value().at(0).provenance;
+  replace_output(other);
+  ASSERT_TRUE(write_version_record(StateDirectory::open(disk, kOutputPath).value(), provenance, &index));
+  expect_installation(publish_component("game", make_text_files({{"game", "2"}})),
+                      make_text_files({{"game", "2"}, {"moon", "1"}}));
+}
+
+}  // namespace
+}  // namespace rankcast
