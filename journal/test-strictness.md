@@ -48,6 +48,32 @@ Another model, which wrote none of those changes, reviewed the two files that th
 | `DeltaChainTest` with a changed file on a cancelled base | The second preload has 2.0 MB, and the original limit is 0.5 MB | It cannot be restored. The first preload has one key, and `DisclosureTest.VersionHasNoKeyOfAnUnreleasedBaseWhoseFileItChanges` forbids that key in the fix. Only a format with a key per segment could meet both |
 | `RandomUpdateTest` | Seeds 9, 17 and 22 of 30 use the channel. Their versions have no base, and share the program and at most one other file. By name, two are refused without a change, and one is installed beside the old version | Tightened: no other default seed may use the channel, so those are as strict as before. The three are [`version_without_base_keeps_stale_file`](bugs/outputs/version-without-base-keeps-stale-file.md), because numbered expansions with a changed tool have their shape |
 
+## Changes since 342685e3
+
+A model that wrote none of them read each removed or changed line of an existing test, the descriptions of the 61 deleted cases, and the names of the 34 deleted unit tests, with the bodies of those that are not about names.
+
+| Test | Change | Verdict |
+|---|---|---|
+| 61 cases in `outputs` | Deleted with the inference | Intended. Each varied names, bases, programs or overlap, which no rule reads now. Three also had a file `LICENSE` beside another product's directory `license`; `ComponentCoexistenceTest` has that again |
+| `ProductIdentityTest` and its neighbors | Deleted | **Weaker, and restored.** Four tested rules that still exist: a file against another component's directory, two outputs without records, and a record whose files another release has changed. They are in `ComponentCoexistenceTest` |
+| All directory publishes, and `TreeFixture`'s default channel | They state a component, and comparisons omit `.rankcast-components` | Intended by the two breaks. The same assertions |
+| `copied_output_keeps_files_of_{padded_base,earlier_publisher}`, `skipped_versions_beside_game_keep_files`, `rollback_after_earlier_installation_keeps_files` | A warning may replace the deletion | Intended, but with the warning they checked no file. **Tightened:** every expected file must have its bytes |
+| `test_stored_releases.py`, `test_stored_installations.py` | Updates by a channel or with `--adopt`; by name, a file stays | Intended. **Tightened:** that file must exist. The update by name now displaces an unmodified file, so that check is gone for one output |
+| `commit_into_restored_output_keeps_dropped_files` | It restores a copy with its records | The same expectation on an easier input. Bare files have no statement, so that is intended |
+| `PartialDownloadsTest`, `RandomUpdateTest`, `TreeCrashTest`, `Format1LeftoversTest` | Statements instead of overlap | As strict. `RandomUpdateTest` no longer exempts three seeds |
+| `test_upgraded_network_keeps_its_stores...` | 400 kB instead of no download after a preload | **Weaker, and left so.** It is a real cost, [once for each upgraded console](component-statements.md#the-rule). The limit still excludes the 6 MB of files, but not their delta |
+| `TcpSharingTest.AConsoleThatJoins...` | The original runs with equal sharing | As strict. The ordered twin allows a stretch of 1.2 instead of 1.25, for both groups |
+| `SimulatedDiscoveryTest.ConsolesOfAFullRegion...` | The same, and the default must be 20% faster | Intended, but the default run ignored failed fetches. **Tightened** |
+| `AnswerPolicyTest.FullRankOnly...` | The reverse directions have 1 Mbit/s | Another workload with the same limits. Its upper limit is that of a directed butterfly, so the original was wrong, and coding must still reach 0.80 on the new graph. On the symmetric graph, no test shows a gain from coding now |
+| `PacerTest.LastingLateness...` | Removed with its mechanism | As strict: `BurstScalerTest.LastingLoad...` has the growth and its end |
+| `FrameFetcherTest.LongBatch...` | Availability instead of a read position | Stricter: three positions instead of one |
+| `RequestOrderTest.ThinUplinks...` | 30 s instead of 26 s, after an unrelated change had made it fail | **Weaker, and not restored.** The test is newer than the release, and still rejects its 41.6 s. The late switch to any order, which causes the spread, is not fixed |
+| `kernel_tcp_starves_console` | Seed 39 instead of seed 2 | **Weaker, and not restored.** The case is newer than the release. It no longer has two BBR flows in a short buffer |
+| `drain_tries_tcp_before_probed_routers` | A missed precondition skips it | The same verdict and limit, but about 3 of 10 runs check nothing. Those were setup failures |
+| The watchdog of the cases | 300 s instead of 115 s, and up to 1,800 s | As strict: it detects hangs, and is no verdict. Workloads and seeds are the same |
+| `wine_prefix.py`, `test_mixed_releases.py`, `known_failures.txt` | No retry of the initialization; three releases instead of one; 10 fewer expected failures | Stricter |
+| `fair_time_test.cpp`, `path_scheduler_test.cpp`, `wire_test.cpp`, the tests of faces and links | Extracted helpers, new parameters | The same assertions |
+
 ## Seeded tests
 
 Most `SEEDED_TEST`s had no fatal assertion. Now every seed must show:

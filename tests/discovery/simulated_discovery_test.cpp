@@ -118,7 +118,9 @@ SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionUseTheBootstrapRoutersO
   const SimulatedRun run = simulate_discovery(text + "[run]\nservice = 'equal'\n");
   ASSERT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
-  EXPECT_LT(simulate_discovery(text).get_metric("completion_time_s", Statistic::kMean),
+  const SimulatedRun ordered_run = simulate_discovery(text);
+  ASSERT_EQ(ordered_run.get_metric("unexpected_result_count"), 0) << ordered_run.summary;
+  EXPECT_LT(ordered_run.get_metric("completion_time_s", Statistic::kMean),
             0.8 * run.get_metric("completion_time_s", Statistic::kMean));
 }
 

@@ -46,7 +46,8 @@ class StoredNetwork:
         fetch = self.network.start_fetch(Content(channel or name, None), [self.router], "--wait",
                                          output_path=output_path)
         fetch.wait_for_exit()
-        assert not kept_name or "the other files of" in fetch.read_stderr()
+        if kept_name:
+            assert "the other files of" in fetch.read_stderr() and list(output_path.rglob(kept_name))
         run_command(*DIFF_COMMAND, *(["-x", kept_name] if kept_name else []),
                     write_version(self.network.make_path(kind), number), output_path)
         return json.loads(fetch.read_stdout())["slices_received"]

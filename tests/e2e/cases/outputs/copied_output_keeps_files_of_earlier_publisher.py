@@ -9,8 +9,9 @@ No record states that the old files are of the same component, so they may also 
 
 import shutil
 
-from harness import report_result, require_success
-from operations import IS_CONTROL, get_release_binary, read_tree
+from harness import require_success
+from operations import IS_CONTROL, get_release_binary
+from outputs import report_unstated_update
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 
@@ -36,6 +37,4 @@ trees.set_channel("live", "1.2")
 require_success(trees.fetch_tree("1.0", "original"))
 shutil.copytree("original", "starfall")
 fetch = require_success(trees.fetch_tree("live", "starfall"))
-stale_paths = sorted(set(read_tree("starfall")) - set(expected_files))
-report_result(not stale_paths or "the other files of" in fetch.stderr,
-              f"expected no stale file or a warning after exit 0, got {stale_paths}")
+report_unstated_update(fetch, "starfall", expected_files)

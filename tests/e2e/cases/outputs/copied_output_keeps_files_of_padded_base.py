@@ -7,8 +7,9 @@ earlier program's path from RANKCAST_3E2D03F.
 No record states that the old files are of the same component, so they may also stay with a warning.
 """
 
-from harness import report_result, require_success
-from operations import IS_CONTROL, get_release_binary, read_tree
+from harness import require_success
+from operations import IS_CONTROL, get_release_binary
+from outputs import report_unstated_update
 from tree_network import Executable, TreeNetwork, generate_bytes, write_tree
 
 
@@ -25,6 +26,4 @@ trees.publish_tree(label, make_game("new"), base_label)
 trees.network.binary = new_binary
 write_tree("starfall", make_game("old"))
 fetch = require_success(trees.fetch_tree(label, "starfall"))
-stale_paths = sorted(set(read_tree("starfall")) - set(make_game("new")))
-report_result(not stale_paths or "the other files of" in fetch.stderr,
-              f"expected no stale file or a warning after exit 0, got {stale_paths}")
+report_unstated_update(fetch, "starfall", make_game("new"))

@@ -7,8 +7,9 @@ reads the earlier program's path from RANKCAST_3E2D03F.
 No record states that the old files are of the same component, so they may also stay with a warning.
 """
 
-from harness import report_result, require_success
-from operations import IS_CONTROL, get_release_binary, read_tree
+from harness import require_success
+from operations import IS_CONTROL, get_release_binary
+from outputs import report_unstated_update
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 
@@ -32,6 +33,4 @@ if not IS_CONTROL:
 require_success(trees.fetch_tree("1.2", "starfall"))
 trees.network.binary = new_binary
 fetch = require_success(trees.fetch_tree("1.0", "starfall"))
-stale_paths = sorted(set(read_tree("starfall")) - set(expected_files))
-report_result(not stale_paths or "the other files of" in fetch.stderr,
-              f"expected no stale file or a warning after exit 0, got {stale_paths}")
+report_unstated_update(fetch, "starfall", expected_files)

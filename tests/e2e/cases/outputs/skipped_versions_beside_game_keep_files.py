@@ -7,8 +7,9 @@ reads the earlier program's path from RANKCAST_3E2D03F.
 No record states that the old files are of the same component, so they may also stay with a warning.
 """
 
-from harness import report_result, require_success
-from operations import IS_CONTROL, get_release_binary, read_tree
+from harness import require_success
+from operations import IS_CONTROL, get_release_binary
+from outputs import report_unstated_update
 from tree_network import Executable, TreeNetwork, generate_bytes
 
 
@@ -22,7 +23,7 @@ def make_game(seed, directory):
 
 trees = TreeNetwork()
 game = make_game(1, "data")
-expected_files = {**game, "moon.json": b"4", **make_archives("moon4")}
+expected_files = {**({} if IS_CONTROL else game), "moon.json": b"4", **make_archives("moon4")}
 trees.publish_tree("game", game)
 new_binary, trees.network.binary = trees.network.binary, get_release_binary("RANKCAST_3E2D03F")
 for number in range(1, 5):
@@ -31,6 +32,4 @@ for number in range(1, 5):
 trees.network.binary = new_binary
 for label in ("moon/1", "moon/4") if IS_CONTROL else ("game", "moon/1", "moon/4"):
     fetch = require_success(trees.fetch_tree(label, "starfall"))
-stale_paths = sorted(set(read_tree("starfall")) - set(expected_files))
-report_result(not stale_paths or "the other files of" in fetch.stderr,
-              f"expected no stale file or a warning after exit 0, got {stale_paths}")
+report_unstated_update(fetch, "starfall", expected_files)
