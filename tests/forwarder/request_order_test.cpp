@@ -43,7 +43,7 @@ TEST_F(RequestOrderTest, ThinUplinksAddUpForConsolesWithDifferentShares) {
   // Both uplinks need 22 s, and one 44 s.
   const TimePoint start_time = network.get_time();
   ASSERT_TRUE(network.run_until([&] { return fast_client.node->get_result().has_value(); }, 60s));
-  EXPECT_LT(to_seconds(network.get_time() - start_time), 30);
+  EXPECT_LT(to_seconds(network.get_time() - start_time), 26);
   complete_fetches();
   EXPECT_LT(get_rank_waste(fast_client), 0.005);
 }
