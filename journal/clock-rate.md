@@ -41,3 +41,9 @@ quarter of the time has 0.80. A target of 28 ms gave only 0.82, because the rate
 A sender that is short of CPU time sends longer bursts than it is asked for. The sampler took the longer gaps for idle time, and overestimated the rate. It now uses the packets that it has counted since the
 previous burst. With bursts of 40 or 80 ms forced on 50 faces, drops fell from 41% to 0, and the slowest face rose from 0.18 to 0.89 of the mean. The first version used the difference of the sequence
 numbers, which after an outage includes the ignored gap, and delayed the recovery.
+
+## A link that stalls for hundreds of milliseconds
+
+Once, on a loaded machine, an emulated uplink of 6 Mbit/s stayed at under half of its rate. We then let busy loops compete with that case's processes (real processes, one run per setting). Short delays cost nothing.
+When the emulator stalled for 50 to 700 ms, the delay law read each stall as a queue, and the rate fell to between a quarter and two thirds in those periods. `SenderClock` corrected nothing in any trace.
+The face also took the stalls for a competitor, whose rate cap then applied in some periods. In one comparison, neither two runs of 0.4.0 nor one of this code slowed down, and one without the cap did. The loads were not equal, so a regression is neither shown nor excluded.

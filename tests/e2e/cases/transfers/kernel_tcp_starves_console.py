@@ -14,8 +14,8 @@ from harness import create_network, report_result, require_condition
 
 BENCH_DIRECTORY = Path(__file__).resolve().parents[4] / "bench"
 
-# Video chunks behind PIE, a router's uplink beside CUBIC, and one BBR flow that starts first or last.
-SEEDS = ["38"] if IS_CONTROL else ["39", "10", "14", "20"]
+# Two BBR flows in a short buffer, a router's uplink beside CUBIC, and one BBR flow that starts first or last.
+SEEDS = ["38"] if IS_CONTROL else ["2", "10", "14", "20"]
 
 binary = create_network().binary
 result = subprocess.run(
