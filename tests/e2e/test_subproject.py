@@ -46,7 +46,7 @@ def test_parent_builds_and_installs_only_its_launcher_and_the_library(network):
                 *(f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON"
                   for name in ["GTest", "CLI11", "tomlplusplus", "spdlog"]))
     # On few cores, this takes longer than the timeout of run_command().
-    subprocess.run(["cmake", "--build", build, "--parallel", os.environ.get("JOBS", "4")], check=True)
+    subprocess.run(["nice", "cmake", "--build", build, "--parallel", os.environ.get("JOBS", "4")], check=True)
     run_command("cmake", "--install", build, "--prefix", prefix)
     assert not {"CPackConfig.cmake", "compile_commands.json"} & {path.name for path in build.iterdir()}
     assert not any(build.rglob("librankcast_forwarder.a"))
