@@ -18,6 +18,8 @@ from harness import (RANKCAST, TIMEOUT_S, Daemon, Process, is_process_running, r
 TESTBED = RANKCAST.with_name("rankcast-testbed")
 INVALID_RUN = 3
 OUTPUTS = ["hash_sink", "file"]
+# A run must preempt concurrent tests: congestion control takes the delay of a stalled emulator for a queue.
+PRIORITY_COMMAND = ["nice", "-n", "-10"] if os.geteuid() == 0 else []
 
 # A fetch of 2 MB takes at least 2 s, so each fault before that time interrupts it.
 BASE_SCENARIO = """
@@ -78,8 +80,9 @@ class Run(Process):
         self.directory = directory
         self.report_path = directory / "report.json"
         (directory / "scenario.toml").write_text(scenario)
-        super().__init__(["env", f"TMPDIR={directory}", TESTBED, "run", directory / "scenario.toml",
-                          "--report", self.report_path, *options], directory / "run")
+        super().__init__([*PRIORITY_COMMAND, "env", f"TMPDIR={directory}", TESTBED, "run",
+                          directory / "scenario.toml", "--report", self.report_path, *options],
+                         directory / "run")
 
     def read_report(self, expected_code=0):
         exit_code = self.popen.wait(TIMEOUT_S)
