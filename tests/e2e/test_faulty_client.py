@@ -15,8 +15,8 @@ CACHE_BYTES = 8 * MIB
 REQUESTED_CONTENT_BYTES = 128 * MIB
 FIXED_OVERHEAD_BYTES = 24 * MIB
 SESSION_OVERHEAD_BYTES = MIB
-# A sanitizer slows the router about 8 times, but not the faulty client. This keeps the ratio of their speeds.
-MANY_SESSION_COUNT = 8 if has_sanitizer() else 64
+# ThreadSanitizer slows the router, but not the faulty client, whose 64 sessions would saturate its workers.
+MANY_SESSION_COUNT = 8 if has_sanitizer("tsan") else 64
 
 pytestmark = pytest.mark.xdist_group("faulty_client")
 

@@ -69,6 +69,7 @@ def test_idle_connections_leave_descriptors_for_the_store_and_for_health_checks(
 
 def test_admin_endpoint_waits_for_a_free_descriptor(network):
     router = network.start_router()
+    router.get_status()  # Waits for the workers to start. UBSan needs a pipe for its first check of a type.
     limits = resource.prlimit(router.popen.pid, resource.RLIMIT_NOFILE)
     resource.prlimit(router.popen.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     start_time = time.monotonic()

@@ -41,9 +41,9 @@ def run_rankcast(*arguments, expected_code=0, **options):
     return run_command(RANKCAST, *arguments, expected_code=expected_code, **options)
 
 
-def has_sanitizer():
+def has_sanitizer(name_pattern="[at]san"):
     """A sanitizer's shadow memory and quarantine make memory sizes and limits meaningless."""
-    return bool(re.search(r"lib[at]san", run_command("ldd", RANKCAST).stdout))
+    return bool(re.search(f"lib{name_pattern}", run_command("ldd", RANKCAST).stdout))
 
 
 def is_process_running(process_id):
