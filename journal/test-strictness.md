@@ -70,6 +70,9 @@ A model that wrote none of them read each removed or changed line of an existing
 | `RequestOrderTest.ThinUplinks...` | 30 s instead of 26 s, after an unrelated change had made it fail | **Restored** to 26 s. The test now takes 24.5 s, and 124 simulated timings of its topology take 23.8 to 25.8 s, so a change of timing can still exceed the limit. Querying every router once one is scarce changed none of 24 timings |
 | `kernel_tcp_starves_console` | Seed 39 instead of seed 2 | Weaker, and restored. Seed 2 had never failed, and passed 10 more runs with 0.78 to 1.00 shares |
 | `drain_tries_tcp_before_probed_routers` | A missed precondition skips it | The same verdict and limit, but about 3 of 10 runs check nothing. Those were setup failures |
+| `test_faulty_client.py`, many sessions | 8 sessions instead of 64 under TSan, after failures | **Weaker, and not restored.** The optimized build and ASan have the original. Under TSan, 0.4.0 also fails on one core, but was faster in the one comparison on four, so a regression is not excluded |
+| `tests/promises/workload.py` | It adds a source file to its list in one step | As strict: the checks are the same |
+| `test_monitoring.py`, `test_testbed_run.py` | A wait for the router's start; a higher priority | The same assertions. No test now exhausts the descriptors during that start |
 | The watchdog of the cases | 300 s instead of 115 s, and up to 1,800 s | As strict: it detects hangs, and is no verdict. Workloads and seeds are the same |
 | `wine_prefix.py`, `test_mixed_releases.py`, `known_failures.txt` | No retry of the initialization; three releases instead of one; 10 fewer expected failures | Stricter |
 | `fair_time_test.cpp`, `path_scheduler_test.cpp`, `wire_test.cpp`, the tests of faces and links | Extracted helpers, new parameters | The same assertions |
