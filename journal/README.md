@@ -140,6 +140,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Tests that hold for any nearby constants](seeded-tests.md)
 - [Review of changed tests](test-strictness.md)
 - [Build and lint time](build-time.md)
+- [CI in parallel](parallel-ci.md)
 
 ## Bugs
 

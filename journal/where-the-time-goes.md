@@ -66,3 +66,48 @@ The ports were full for 86% of that time. Routers sent 1.089 bytes per content b
 **What is left.** The 24% is service at less than a console's rate, which the ordered schedule hardly has. The consoles with 130 to 300 Mbit/s are furthest from their limit, at 1.56 times; `tcp` has 1.26, `cable` 1.24, `dual` 1.15 and `dsl` 1.02.
 
 Just before overflow existed, ordering made a skewed crowd's tail worse. On a quarter of the consoles with 60 MB, the last one needed 72 s (simulated), against 53 s with the equal shares of 0.4.0 (real processes, invalid by lag) and a limit of 41 s.
+
+## The same job on real processes (`364aa3c4`)
+
+`write_release.py 32-cores --without-limits` with `run --threads 20 --realtime`, on an otherwise idle virtual machine with 32 AMD EPYC cores. This is **not the full size**: it has
+the real rates and faults, but 603 consoles and 240 MB. Seed 1 ran three times alternately with 0.4.0. All six runs were valid, and no fetch failed.
+The limits are [fluid schedules](crowd-limits.md) over all usable ports, with headers, loss and the faults.
+
+| | Limit | 0.4.0 | Ordered service and overflow |
+|---|---|---|---|
+| Mean fetch, s | 54.4 | 79.6, 80.0, 84.8 | 62.9, 64.3, 63.1 |
+| ... over the ordered schedule | | 1.46, 1.47, 1.56 | **1.16, 1.18, 1.16** |
+| First arrival to last console, s | 163 | 195, 198, 214 | 165, 166, 166 |
+| p99 of a fetch over its pooled fair time | | 1.97, 2.07, 2.38 | 1.17, 1.21, 1.20 |
+| Bytes sent per content byte | | 1.098, 1.095, 1.088 | 1.088 in each |
+| Bytes over metered links | | 24 to 26% | 15 to 16% |
+| Bytes from other regions | | 13 to 17% | 30 to 31% |
+| Verified Gbit/s per router core | | 1.76, 1.82, 1.82 | 2.19, 2.12, 2.13 |
+| Verified Gbit/s per core, with the emulator | | 0.46 to 0.48 | 0.62 to 0.63 |
+| p99 lag, ms | 5 | 3.7, 1.3, 0.8 | 0.8, 0.9, 0.8 |
+
+The rest is from the worst of the three new runs.
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 24 s | 66 s | 95 s | |
+| First byte | 24 s | 66 s | 95 s | 0.15 / 0.95 s |
+| Half | 79 s | 121 s | 139 s | 46 / 83 s |
+| Installed | 104 s | 140 s | 166 s | 66 / 108 s |
+| Routers' caches filled | 26 s | 38 s | 81 s | |
+
+| Up to the 90% | |
+|---|---|
+| Consoles received at the rate of their own links | 43.5% of their time; 44.5% in the best run |
+| ... waited in their router's order | 28.8%; 33.0% |
+| ... **were below their rate at a full port** | **25.3%; 20.3%** |
+| ... waited for a router that was down / fetching / anything else | 1.1 / 0.3 / 1.1% |
+| Ports were full | 84% |
+| Cores: user / kernel / disk / withheld by the host / idle | 26.7 / 11.0 / 0 / 0.4 / 62.0% |
+| CPU time of the whole run: nodes / emulator and consoles | 565 / 1,299 s |
+
+**Why the last were last.** The tail is 26 s. Six of the last seven were `dsl` consoles, which arrived 50 s later than the mean and whose own links needed 29 s more.
+
+**Conclusion.** The simulation predicted the mean within 1.3%. Machines are still mostly idle, and the last console is within 2% of its limit, so only the order can gain more:
+the goal for the mean is 1.10, and the better run is the one in which more of the waiting was in the order. Routers serve 2.1 Gbit/s per core here and 6.4 under a saturating load,
+so twelve lightly loaded routers remain the expensive case. At 0.62 Gbit/s per core, 480 TB would cost about 1,700 core-hours (extrapolated), against a goal of 900.
