@@ -146,7 +146,8 @@ struct Progress {
 
 /// A router whose port is full serves a few fetches at their full rate, while the others wait.
 struct Turn {
-  bool is_waiting = false;  ///< Every router has asked the fetch to wait. The timeout does not run meanwhile.
+  /// A router has asked the fetch to wait, and no other one delivers. The timeout does not run meanwhile.
+  bool is_waiting = false;
 
   // Both count from the snapshot, and can change as other fetches start.
   std::chrono::duration<double> start_delay{};  ///< Is 0 unless the fetch waits.

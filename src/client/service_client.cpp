@@ -42,6 +42,7 @@ ServiceClient::ServiceClient(FaceTable& faces, Consumer& consumer) : faces_(&fac
 void ServiceClient::begin_fetch(uint64_t fetch_id) {
   demand_ = {.fetch_id = fetch_id};
   start_time_.reset();
+  fetch_wait_end_time_.reset();
 }
 
 void ServiceClient::set_download_size(uint64_t received_bytes, uint64_t remaining_bytes) {
@@ -77,12 +78,16 @@ void ServiceClient::update_wait(TimePoint now, FaceId face_id, TimePoint progres
   if (end_time && progress_time > (service.is_waiting() ? *end_time : now - kPathUpdateInterval))
     end_time.reset();
   if (service.is_waiting() && !end_time) end_time = now + (2 * (service.start_time - now));
-  const bool is_waiting = service.is_waiting() && now < *end_time && demand_.remaining_bytes > 0;
+  if (service.is_waiting() && !fetch_wait_end_time_) fetch_wait_end_time_ = end_time;
+  const bool is_waiting =
+      service.is_waiting() && now < std::min(*end_time, *fetch_wait_end_time_) && demand_.remaining_bytes > 0;
   if (std::exchange(declaration.is_waiting, is_waiting) != is_waiting) consumer_->invalidate_routes();
 }
 
 void ServiceClient::update_faces(TimePoint now, std::span<const PathCapacity> paths, double rate_limit_pps) {
   if (!start_time_) start_time_ = now;
+  const TimePoint progress_time = consumer_->get_last_progress_time();
+  if (std::exchange(progress_time_, progress_time) != progress_time) fetch_wait_end_time_.reset();
   double rate_pps = 0;
   for (const PathCapacity& path : paths) rate_pps += path.rate_pps;
   if (rate_pps == 0) return;

@@ -52,6 +52,10 @@ class ServiceClient final : private FaceListener {
   Consumer* consumer_;
   ServiceDemand demand_;
   std::optional<TimePoint> start_time_;
+  TimePoint progress_time_;
+
+  /// The first Declaration::wait_end_time since the last slice on any face. A new session cannot extend it.
+  std::optional<TimePoint> fetch_wait_end_time_;
   std::map<FaceId, Declaration> declarations_;
 };
 

@@ -47,6 +47,7 @@ FetchFixture::Server& FetchFixture::add_server(double rate_mbps, Duration rtt, d
                                .store_directory = "/store",
                                .origin_count = 1};
   origin_options.cache_size_bytes = 4 * kDefaultWindowLimitBytes;  // A client may occupy a quarter.
+  origin_options.faces.client_parameters.accepts_demand = accepts_demand;
   origin_options.trust_store.add_key(derive_public_key(kPrivateKey));
   if (options.faces.hooks.payload_mode == PayloadMode::kIncluded) {
     origin_options.faces.hooks.wrap_source = [&server](std::shared_ptr<const SliceSource> source) {

@@ -51,6 +51,7 @@ class FetchFixture : public testing::Test {
   testbed::Network network;
   testbed::HostId client_host = network.add_host();
   FetchOptions options;
+  bool accepts_demand = false;  ///< What the servers that are added later announce.
   std::unique_ptr<FetchNode> fetch;
   Duration max_progress_gap{};  ///< The longest time between two verified generations.
 
