@@ -80,12 +80,11 @@ class EventLoop::Implementation final : private DatagramSink {
   void set_send_threads(size_t thread_count) {
     send_threads_.reset();
     if (thread_count == 0) return;
-    RANKCAST_ASSERT(sockets_.size() == 1 && sockets_[0]);
+    RANKCAST_ASSERT(sockets_.at(0));
     send_threads_ = std::make_unique<SendThreads>(sockets_[0]->udp.get_descriptor(), 0, thread_count);
   }
 
   void replace_socket(uint16_t socket_index, UdpSocket socket) {
-    send_threads_.reset();
     if (socket_index == sockets_.size()) sockets_.emplace_back();
     close_socket(socket_index);
     register_descriptor(socket.get_descriptor(), 0, EventSource::kSocket, socket_index);
@@ -110,7 +109,7 @@ class EventLoop::Implementation final : private DatagramSink {
   void close_socket(uint16_t socket_index) {
     std::optional<OpenSocket>& socket = sockets_.at(socket_index);
     if (!socket) return;
-    send_threads_.reset();
+    if (socket_index == 0) send_threads_.reset();
     if (receive_threads_ && receive_threads_->socket_index == socket_index) receive_threads_.reset();
     closed_socket_overflow_count_ += socket->update_drop_count();
     // close() alone leaves the registration in place while a forked child has a copy of the descriptor.

@@ -37,8 +37,8 @@ class EventLoop final : public NodeLoop {
   /// socket, until that is closed or replaced.
   void add_receive_threads(uint16_t socket_index, const ReceiveThreadOptions& options);
 
-  /// Offers the node SendQueues, which requires that the loop has exactly one socket. A `thread_count` of 0
-  /// ends the threads, and thereby releases what their tasks own.
+  /// Offers the node SendQueues for socket 0, until that is closed or replaced. A `thread_count` of 0 ends
+  /// the threads, and thereby releases what their tasks own.
   void set_send_threads(size_t thread_count);
 
   Result<uint16_t> open_socket(const LocalLink& link, std::optional<uint16_t> replaced_index) override;

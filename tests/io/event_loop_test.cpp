@@ -31,6 +31,7 @@ struct RecordingNode final : Node {
       std::ranges::copy(datagram.bytes,
                         sink.allocate_datagrams(datagram.path, datagram.bytes.size(), 1).begin());
     }
+    has_send_queues = sink.get_send_queues() != nullptr;
     poll_times.push_back(now);
     if (poll_times.size() < busy_poll_count) return now;
     return poll_interval ? now + *poll_interval : kNoDeadline;
@@ -43,6 +44,7 @@ struct RecordingNode final : Node {
   std::vector<Datagram> received;
   std::optional<Duration> poll_interval;
   size_t busy_poll_count = 0;
+  bool has_send_queues = false;
   std::vector<TimePoint> poll_times;
 };
 
@@ -206,6 +208,20 @@ TEST_F(EventLoopTest, RemovedSocketSendsItsLastDatagramsAndDropsLaterOnes) {
   queue_datagrams(path, 3);
   run_until_received(2);
   EXPECT_EQ(get_metric("rankcast_drops_total", {{"reason", "send_error"}}), 3);
+}
+
+TEST_F(EventLoopTest, SendThreadsEndOnlyWithTheirOwnSocket) {
+  open_socket();
+  loop.set_send_threads(1);
+  const LocalLink link{IpAddress::from_ipv4(0x7F000001)};
+  const uint16_t alternate_index = loop.open_socket(link, std::nullopt).value();
+  ASSERT_TRUE(loop.open_socket(link, alternate_index));
+  run_until_received(0);
+  EXPECT_TRUE(node.has_send_queues);
+
+  ASSERT_TRUE(loop.open_socket(link, 0));
+  run_until_received(0);
+  EXPECT_FALSE(node.has_send_queues);
 }
 
 TEST_F(EventLoopTest, NeverPollsBeforeTheDeadline) {
