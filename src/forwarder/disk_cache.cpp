@@ -118,6 +118,8 @@ Result<> DiskCache::open_files(const DiskCacheOptions& options) {
 Result<> DiskCache::load_index() {
   const Result<FileStatus> data_status = data_file_->get_status();
   RANKCAST_RETURN_IF_ERROR(data_status);
+  std::vector<std::pair<ContentId, std::vector<std::pair<GenerationIndex, SlotIndex>>>> contents;
+  std::unordered_map<ContentId, size_t> content_indexes;
   Bytes records;
   for (SlotIndex slot_index = 0; slot_index < slot_count_; ++slot_index) {
     const size_t record_index = slot_index % kRecordsPerRead;
@@ -127,12 +129,24 @@ Result<> DiskCache::load_index() {
     }
     const auto key =
         parse_slot_record(ByteSpan(records).subspan(record_index * kSlotRecordBytes, kSlotRecordBytes));
-    if (key && !has_generation(*key)) {
-      index_.insert_value(*key, {slot_index});
+    if (key) {
+      const auto [item, is_new] = content_indexes.try_emplace(key->content_id, contents.size());
+      if (is_new) contents.push_back({key->content_id, {}});
+      contents[item->second].second.emplace_back(key->index, slot_index);
     } else if (uint64_t{slot_index} * kGenerationBytes < data_status->size_bytes) {
       unerased_slots_.push_back(slot_index);  // A crash can have left bytes without a record.
     } else {
       free_slots_.push_back(slot_index);
+    }
+  }
+  for (auto& [content_id, slots] : contents) {
+    std::ranges::sort(slots);  // In slot order, each insertion would shift the content's ranges.
+    for (const auto& [generation_index, slot_index] : slots) {
+      if (has_generation({content_id, generation_index})) {
+        unerased_slots_.push_back(slot_index);
+      } else {
+        index_.insert_value({content_id, generation_index}, {slot_index});
+      }
     }
   }
   std::ranges::reverse(free_slots_);  // The data file then grows sequentially.

@@ -39,7 +39,7 @@ Bytes encode_slot_record(const std::optional<GenerationKey>& key) {
 std::optional<GenerationKey> parse_slot_record(ByteSpan bytes) {
   ByteReader reader(bytes);
   const GenerationKey key{{reader.read_array<kDigestBytes>()}, reader.read_integer<GenerationIndex>()};
-  if (!reader.is_complete() || key.content_id == ContentId{}) return std::nullopt;
+  if (!reader.is_complete() || key.content_id == ContentId{} || key.index == UINT32_MAX) return std::nullopt;
   return key;
 }
 

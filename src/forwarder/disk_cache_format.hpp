@@ -18,6 +18,8 @@ std::optional<uint32_t> parse_disk_header(ByteSpan bytes);
 
 /// The record of an empty slot, for which `key` is nullopt, is all zero.
 Bytes encode_slot_record(const std::optional<GenerationKey>& key);
+
+/// Also returns nullopt for the index UINT32_MAX, which no GenerationRange can contain.
 std::optional<GenerationKey> parse_slot_record(ByteSpan bytes);
 
 /// The records file has the catalog's current records. Parsing checks no signature.

@@ -154,6 +154,19 @@ TEST_F(DiskCacheTest, DetectsSwappedIndexRecords) {
   EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 2);
 }
 
+TEST_F(DiskCacheTest, DiscardsRecordsWithTheLargestOrARepeatedIndex) {
+  measure_fetch_copies();
+  const double generation_count = router.get_metric("rankcast_disk_cache_generations");
+  modify_file(kIndexPath, [](Bytes& contents) {
+    const auto record = contents.begin() + kDiskHeaderBytes + (20 * kSlotRecordBytes);
+    std::copy_n(record - kSlotRecordBytes, kSlotRecordBytes, record + kSlotRecordBytes);
+    std::fill_n(record + kDigestBytes, sizeof(GenerationIndex), 0xFF);
+  });
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_generations"), generation_count - 2);
+  EXPECT_LT(measure_fetch_copies(), 0.08);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_corrupt_total"), 0);
+}
+
 TEST_F(DiskCacheTest, StartsEmptyWithIndexOfAnotherVersion) {
   measure_fetch_copies();
   modify_file(kIndexPath, [](Bytes& contents) { ++contents[kDiskHeaderBytes - 1]; });
