@@ -36,14 +36,14 @@ std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
 }
 
 /// Returns the bytes that the fetch has yet to receive, or 0 while that is unknown. Compression and deltas
-/// make them fewer than the missing bytes of the output, by about the ratio so far.
-uint64_t estimate_remaining_download(const FetchProgress& progress, uint64_t received_bytes) {
+/// make them fewer than the missing bytes of the output, so such an output announces its generations.
+uint64_t estimate_remaining_download(const FetchProgress& progress, std::optional<size_t> announced_count,
+                                     size_t requested_count) {
   if (progress.verified_bytes <= progress.resumed_bytes || progress.size_bytes <= progress.verified_bytes)
     return 0;
-  const double ratio = static_cast<double>(received_bytes) /
-                       static_cast<double>(progress.verified_bytes - progress.resumed_bytes);
-  return static_cast<uint64_t>(std::min(ratio, 1.0) *
-                               static_cast<double>(*progress.size_bytes - progress.verified_bytes));
+  const uint64_t missing_bytes = *progress.size_bytes - progress.verified_bytes;
+  if (!announced_count) return missing_bytes;
+  return std::min(missing_bytes, uint64_t{*announced_count + requested_count} * kGenerationBytes);
 }
 
 std::string describe_nack(NackReason reason) {
@@ -136,6 +136,7 @@ void FetchJob::request_range(GenerationIndex begin, GenerationIndex end) {
 void FetchJob::request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                                      GenerationIndex end) {
   requested_count_ += end - begin;
+  if (announced_count_) *announced_count_ -= std::min<size_t>(*announced_count_, end - begin);
   requested_contents_.insert(content->content_id);
   if (!result_) consumer_->request_range(content, begin, end);
 }
@@ -296,6 +297,7 @@ void FetchJob::begin_content(TimePoint now) {
   unavailable_contents_.clear();
   output_error_.reset();
   requested_count_ = 0;
+  announced_count_.reset();
   progress_ = {.size_bytes = manifest_->size_bytes, .content_hash = manifest_->content_hash};
   data_generation_count_ = ContentLayout(manifest_->size_bytes).get_data_generation_count();
   last_progress_time_ = now;
@@ -357,7 +359,8 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (const FetchProgress progress = get_progress(); progress.size_bytes) {
     paths_->set_remaining_bytes(*progress.size_bytes -
                                 std::min(*progress.size_bytes, progress.verified_bytes));
-    paths_->set_download_size(received_bytes_, estimate_remaining_download(progress, received_bytes_));
+    paths_->set_download_size(received_bytes_,
+                              estimate_remaining_download(progress, announced_count_, requested_count_));
   }
   apply_back_pressure();
   const TimePoint path_deadline =

@@ -57,6 +57,9 @@ class FetchJob final : private FetchOutputListener {
   [[nodiscard]] uint64_t get_sequence_number() const override {
     return resolver_->get_resolution().sequence_number;
   }
+  void announce_requests(const ContentId& /*content_id*/, size_t generation_count) override {
+    announced_count_ = announced_count_.value_or(0) + generation_count;
+  }
   void request_hash_page(GenerationIndex index) override;
   [[nodiscard]] size_t get_window_size() const override;
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;
@@ -98,8 +101,9 @@ class FetchJob final : private FetchOutputListener {
   std::shared_ptr<const Manifest> manifest_;
   Resolution resolution_;
   GenerationIndex data_generation_count_ = 0;
-  size_t requested_count_ = 0;   ///< Generations that the output has requested and not received.
-  uint64_t received_bytes_ = 0;  // Of all contents.
+  size_t requested_count_ = 0;             ///< Generations that the output has requested and not received.
+  uint64_t received_bytes_ = 0;            // Of all contents.
+  std::optional<size_t> announced_count_;  ///< Generations that it has announced and not requested.
   std::set<ContentId> requested_contents_;
   std::set<GenerationKey> optional_requests_;
   std::set<ContentId> started_optional_contents_;  ///< A generation of each has arrived.

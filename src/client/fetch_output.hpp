@@ -52,6 +52,10 @@ class FetchOutputListener {
     request_content_range(content, index, index + 1);
   }
 
+  /// For an output that requests its generations one by one: it will request `generation_count` more. The
+  /// fetch then declares those and its open requests to its routers, instead of all missing bytes.
+  virtual void announce_requests(const ContentId& /*content_id*/, size_t /*generation_count*/) {}
+
   /// Receives the newest trusted record, or nullptr if no router has shown one.
   using RecordHandler = std::function<void(TimePoint, const std::shared_ptr<const NameRecord>&)>;
 

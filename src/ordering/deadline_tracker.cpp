@@ -51,8 +51,10 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
   projection_time_ = now;
   model.project_finish_delays();
   for (auto& [fetch_id, console] : table.get_consoles()) {
-    if (console.fetch.remaining_bytes > 0)
-      console.deadline_s = std::min(console.max_deadline_s, now_s + console.fetch.finish_delay_s);
+    // A smaller declaration can finish a fetch in the model before its deadline.
+    console.deadline_s = console.fetch.remaining_bytes > 0
+                             ? std::min(console.max_deadline_s, now_s + console.fetch.finish_delay_s)
+                             : std::min(console.deadline_s, now_s);
   }
 }
 

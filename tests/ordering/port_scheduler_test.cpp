@@ -150,6 +150,22 @@ TEST(PortSchedulerTest, ConsolesWithoutDeclarationsKeepTheirShares) {
   }
 }
 
+// As a console does whose channel switches to a small version.
+TEST(PortSchedulerTest, ServesAWaitingConsoleWhoseSizeFallsBelowItsEqualShareSoFar) {
+  constexpr double kSwitchTimeSeconds = 20;
+  constexpr uint64_t kSmallSizeBytes = 20'000'000;
+  Crowd crowd = make_crowd();
+  FluidConsole& console = *std::ranges::max_element(crowd, {}, &FluidConsole::link_rate);
+  console.remaining_bytes = kSmallSizeBytes;
+  console.edit_demand = [](ServiceDemand& demand, double time_s) {
+    const uint64_t excess_bytes = time_s < kSwitchTimeSeconds ? 50 * kSmallSizeBytes : 0;
+    demand.total_bytes = kSmallSizeBytes + excess_bytes;
+    demand.remaining_bytes += excess_bytes;
+  };
+  const Crowd result = run_crowd(crowd, ServicePolicy::kOrdered, [](double) { return kPortRate; });
+  EXPECT_NEAR(result.at(&console - crowd.data()).finish_time_s, kSwitchTimeSeconds + 2, 2);
+}
+
 TEST(PortSchedulerTest, FalseDeclarationsDoNotDelayOtherConsoles) {
   const std::vector<std::function<void(ServiceDemand&, double)>> edits{
       [](ServiceDemand& demand, double) { demand.age = kMaxServiceDuration; },

@@ -14,6 +14,9 @@ struct RequestRecorder final : FetchOutputListener {
                              GenerationIndex end) override {
     for (GenerationIndex index = begin; index < end; ++index) indexes.push_back(index);
   }
+  void announce_requests(const ContentId& /*content_id*/, size_t generation_count) override {
+    announced_count += generation_count;
+  }
   void watch_availability(const ContentId& /*content_id*/, const AvailabilityHandler& handler) override {
     availability_handler = handler;
   }
@@ -23,6 +26,7 @@ struct RequestRecorder final : FetchOutputListener {
   void handle_output_result(TimePoint /*now*/, Result<> /*result*/) override {}
 
   size_t window_size = 160;
+  size_t announced_count = 0;
   std::vector<GenerationIndex> indexes;
   AvailabilityHandler availability_handler;
 };
@@ -85,6 +89,13 @@ TEST_F(FrameFetcherTest, LongBatchSkipsToTheAvailableFramesAndFetchesEachGenerat
   EXPECT_NEAR(recorder_.indexes.at(initial_count), 400, 2);
   EXPECT_NEAR(recorder_.indexes.at(initial_count + 70), 528, 4);
   EXPECT_NEAR(recorder_.indexes.at(later_count), 200, 2);
+}
+
+TEST_F(FrameFetcherTest, BatchAnnouncesEachOfItsRequestsAtItsStart) {
+  start_batch();
+  const size_t announced_count = recorder_.announced_count;
+  answer_requests(SIZE_MAX);
+  EXPECT_EQ(announced_count, recorder_.indexes.size());
 }
 
 TEST_F(FrameFetcherTest, RequestsFollowTheWindowOfTheFetch) {

@@ -157,6 +157,7 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
                              GenerationIndex end) override {
     has_requested_range_ = true;
     if (begin < end && preloads_->has_earlier_content(content->content_id)) {
+      listener_->announce_requests(content->content_id, 0);  // Only a read shows what the preload lacks.
       pending_ranges_.push_back({content, begin, end});
       start_reads();
     } else {
@@ -172,6 +173,11 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     }
     pending_ranges_.push_back({content, index, index + 1, true});
     start_reads();
+  }
+
+  void announce_requests(const ContentId& content_id, size_t generation_count) override {
+    if (!preloads_->has_earlier_content(content_id))
+      listener_->announce_requests(content_id, generation_count);
   }
 
   void look_up_name(const std::string& name, const RecordHandler& handler) override {

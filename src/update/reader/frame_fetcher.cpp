@@ -55,6 +55,7 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
     ++later_use_counts_[keys.front()];
     ++later_use_counts_[keys.back()];
   }
+  announce_requests();
   watch_availability();
   start_frames(kMaxInitialSlotCount);
 }
@@ -65,6 +66,17 @@ void FrameFetcher::prefetch_range(const Pack& pack, ByteRange range) {
     if (slots_.try_emplace({pack.content->content_id, index}, Slot{.user_count = 1}).second)
       listener_->request_content_range(pack.content, index, index + 1);
   }
+}
+
+void FrameFetcher::announce_requests() {
+  std::map<ContentId, std::set<GenerationIndex>> content_indexes;
+  for (size_t request_index = 0; request_index < requests_.size(); ++request_index) {
+    for (const GenerationKey& key : list_generations(request_index)) {
+      if (!slots_.contains(key)) content_indexes[key.content_id].insert(key.index);
+    }
+  }
+  for (const auto& [content_id, indexes] : content_indexes)
+    listener_->announce_requests(content_id, indexes.size());
 }
 
 void FrameFetcher::watch_availability() {

@@ -61,6 +61,7 @@ class FrameFetcher {
   };
 
   [[nodiscard]] std::vector<GenerationKey> list_generations(size_t request_index) const;
+  void announce_requests();
   void watch_availability();
   [[nodiscard]] bool is_available(size_t request_index) const;
   void skip_to_available_frame();
