@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kWindowUpdateInterval = 50ms;
 constexpr Duration kSendRetryDelay = 100ms;
 
+// As in ServiceClient, which first measures its link.
+constexpr Duration kFirstDemandDelay = 1s;
+constexpr Duration kActiveDemandInterval = 2s;
+constexpr Duration kWaitingDemandInterval = 10s;
+
 }  // namespace
 
 ContentReader::ContentReader(LoadThread& thread, FaceTable& faces, size_t client_index)
@@ -46,13 +51,38 @@ TimePoint ContentReader::send_requests(TimePoint now) {
         encode_directory_request({.request_id = ++directory_request_id_,
                                   .reference = {thread_->catalog->get_name(next_unit_index_)}}));
   }
+  const TimePoint demand_time = declare_demand(now);
+  if (options.fetch_bytes > 0 && get_service_state() == ServiceState::kWaiting) {
+    has_waited_ = has_waited_ || thread_->is_measuring;
+    return std::min(retry_time_, demand_time);
+  }
   if (now >= window_time_) update_window(now);
   while (remaining_unit_count_ > 0 && (!options.resolves_names || name_state_ == NameState::kResolved) &&
          static_cast<double>(outstanding_slice_count_) < window_slices_ &&
          requests_.size() < options.max_request_count) {
     add_request(now);
   }
-  return retry_time_;
+  return std::min(retry_time_, demand_time);
+}
+
+// A real console estimates the rate of its link. This one declares the true rate.
+TimePoint ContentReader::declare_demand(TimePoint now) {
+  const uint64_t fetch_bytes = thread_->options->fetch_bytes;
+  if (fetch_bytes == 0) return kNoDeadline;
+  const uint64_t fetch_id = (client_index_ << 32) + (received_bytes_ / fetch_bytes) + 1;
+  if (std::exchange(demand_.fetch_id, fetch_id) != fetch_id) {
+    fetch_start_time_ = now;
+    demand_time_ = demand_.total_bytes == 0 ? now + kFirstDemandDelay : now;
+  }
+  if (now < demand_time_) return demand_time_;
+  demand_.age = now - fetch_start_time_;
+  demand_.total_bytes = fetch_bytes;
+  demand_.remaining_bytes = fetch_bytes - (received_bytes_ % fetch_bytes);
+  demand_.console_rate_bps = demand_.face_rate_bps = demand_.free_rate_bps =
+      static_cast<uint64_t>(get_capacity_bps() * kSliceBytes / kIpBytesPerSlice);
+  faces_->send_message(face_id_, MessageChannel::kService, encode_service_message(demand_));
+  const bool is_waiting = get_service_state() == ServiceState::kWaiting;
+  return demand_time_ = now + (is_waiting ? kWaitingDemandInterval : kActiveDemandInterval);
 }
 
 // Approximates the window of the real consumer: the round trip, the repair rounds and the router's wait.
@@ -104,6 +134,7 @@ void ContentReader::set_session_state(TimePoint now, bool has_session) {
   has_session_ = has_session;
   if (has_session && !connect_delay_) connect_delay_ = now - start_time_;
   if (name_state_ == NameState::kResolving) name_state_ = NameState::kUnresolved;
+  if (demand_.total_bytes > 0) demand_time_ = now;
   for (Request& request : requests_) schedule_retry(request, now);
 }
 
@@ -123,6 +154,7 @@ void ContentReader::handle_slice(uint64_t tag, const ReceivedSlice& slice) {
   const std::optional<size_t> size_bytes = thread_->catalog->verify_slice(request->unit_index, slice);
   if (!size_bytes) ++counters[LoadCounter::kWrongSlices];
   counters[LoadCounter::kContentBytes] += size_bytes.value_or(0);
+  received_bytes_ += size_bytes.value_or(0);
   if (thread_->is_measuring) measured_bytes_ += size_bytes.value_or(0);
   --outstanding_slice_count_;
   --request->missing_counts[slice.stripe];

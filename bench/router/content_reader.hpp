@@ -9,6 +9,8 @@
 
 namespace rankcast {
 
+inline constexpr double kIpBytesPerSlice = 1220;
+
 class ContentReader {
  public:
   /// `thread` and `faces` outlive the reader.
@@ -17,7 +19,7 @@ class ContentReader {
   void open_face(const NetworkPath& path) { face_id_ = faces_->open_face(path); }
   [[nodiscard]] FaceId get_face_id() const { return face_id_; }
 
-  /// Sends the requests that are due. Returns the time of the next retry.
+  /// Sends the requests that are due. Returns the time of the next retry or declaration.
   TimePoint send_requests(TimePoint now);
 
   void set_session_state(TimePoint now, bool has_session);
@@ -33,6 +35,11 @@ class ContentReader {
 
   /// Returns the time from the start to the first session, or nullopt if there was none.
   [[nodiscard]] std::optional<Duration> get_connect_delay() const { return connect_delay_; }
+
+  [[nodiscard]] ServiceState get_service_state() const { return faces_->find_face(face_id_)->service.state; }
+
+  /// Returns whether the router has made the console wait since the warm-up.
+  [[nodiscard]] bool has_waited() const { return has_waited_; }
 
   /// Returns the content bytes since the warm-up.
   [[nodiscard]] uint64_t get_measured_bytes() const { return measured_bytes_; }
@@ -55,6 +62,7 @@ class ContentReader {
   Request* find_request(uint64_t tag);
   void send_interest(TimePoint now, size_t request_index);
   void schedule_retry(Request& request, TimePoint retry_time);
+  TimePoint declare_demand(TimePoint now);
   void update_window(TimePoint now);
   void add_request(TimePoint now);
 
@@ -74,6 +82,11 @@ class ContentReader {
   TimePoint start_time_;
   std::optional<Duration> connect_delay_;
   uint64_t measured_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  ServiceDemand demand_;
+  TimePoint fetch_start_time_;
+  TimePoint demand_time_ = kNoDeadline;  // Of the next declaration.
+  bool has_waited_ = false;
   uint64_t directory_request_id_ = 0;
   NameState name_state_ = NameState::kUnresolved;
   bool has_session_ = false;

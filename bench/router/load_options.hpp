@@ -4,6 +4,7 @@
 #include "base/address.hpp"
 #include "base/time.hpp"
 #include "bench/router/access_link.hpp"
+#include "bench/router/shared_port.hpp"
 #include "identity/identity.hpp"
 
 namespace rankcast {
@@ -27,7 +28,9 @@ struct LoadOptions {
   AccessLinkClass access_links;
   double shared_rate_mbps = 0;  ///< If positive, each `group_size` UDP consoles share a link of this rate.
   size_t group_size = 100;
-  double port_rate_mbps = 0;  ///< If positive, the rate of the router's port. Each thread has an equal part.
+  double port_rate_mbps = 0;  ///< If positive, the rate of the router's port.
+  std::shared_ptr<SharedPort> port;
+  uint64_t fetch_bytes = 0;  ///< If positive, a console declares a demand of this size, and another after it.
   bool has_external_links = false;  ///< The consoles have the addresses of access_links_benchmark.
   bool requests_source_segments = true;
   bool resolves_names = false;  ///< A console resolves each name before its first Interest.

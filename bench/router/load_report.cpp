@@ -32,17 +32,21 @@ void add_console_figures(nlohmann::json& report, std::span<const ContentReader* 
   std::vector<double> rates_bps;
   std::vector<double> capacities_bps;
   std::vector<double> connect_delays_s;
+  double offered_bps = 0;
   for (const ContentReader* reader : readers) {
-    rates_bps.push_back(8 * static_cast<double>(reader->get_measured_bytes()) / elapsed_s);
-    capacities_bps.push_back(std::min(reader->get_capacity_bps(), group_share_bps));
     connect_delays_s.push_back(reader->get_connect_delay() ? to_seconds(*reader->get_connect_delay())
                                                            : INFINITY);
+    offered_bps += std::min(reader->get_capacity_bps(), group_share_bps);
+    if (reader->has_waited()) continue;
+    rates_bps.push_back(8 * static_cast<double>(reader->get_measured_bytes()) / elapsed_s);
+    capacities_bps.push_back(std::min(reader->get_capacity_bps(), group_share_bps));
   }
-  report["offered_gbps"] = std::reduce(capacities_bps.begin(), capacities_bps.end()) / 1e9;
+  report["offered_gbps"] = offered_bps / 1e9;
+  report["waiting_clients"] = readers.size() - rates_bps.size();
   report["unserved_clients"] = std::ranges::count(rates_bps, 0.0);
   report["p99_connect_s"] = get_quantile(connect_delays_s, 0.99);
   const double fair_bps = compute_fair_rate(capacities_bps, std::reduce(rates_bps.begin(), rates_bps.end()));
-  if (fair_bps == 0) return;
+  if (fair_bps == 0 || rates_bps.empty()) return;
   std::vector<double> shares;
   shares.reserve(readers.size());
   for (size_t index = 0; index < readers.size(); ++index)

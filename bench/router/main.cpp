@@ -70,6 +70,7 @@ nlohmann::json run_load(LoadOptions options, const PatternCatalog& catalog, pid_
                         std::chrono::seconds warmup, Duration duration) {
   options.start_time = get_current_time() + kStartDelay + (options.client_count * kStartDelayPerClient);
   options.measurement_time = options.start_time + warmup;
+  if (options.port_rate_mbps > 0) options.port = std::make_shared<SharedPort>(options.port_rate_mbps * 1e6);
   std::vector<std::unique_ptr<LoadThread>> threads;
   for (size_t index = 0; index < std::min(options.thread_count, options.get_udp_client_count()); ++index)
     threads.push_back(std::make_unique<UdpLoadThread>(options, catalog, index));
@@ -117,6 +118,8 @@ void add_load_options(CLI::App& app, LoadOptions& options) {
       ->needs("--max-mbps");
   app.add_option("--group-size", options.group_size)->check(CLI::PositiveNumber);
   app.add_option("--port-mbps", options.port_rate_mbps, "Limits the router's port")->needs("--max-mbps");
+  app.add_option("--fetch-bytes", options.fetch_bytes, "Declares demand for ordered service")
+      ->needs("--max-mbps");
   app.add_flag("--external-links", options.has_external_links, "Runs behind access_links_benchmark");
   app.add_flag("!--dense", options.requests_source_segments, "Requests only random combinations");
   app.add_flag("--resolve", options.resolves_names, "Resolves each name before its first Interest");

@@ -30,7 +30,8 @@ Figures = dict[str, float]
 ROOFLINE_SENDER_COUNTS = {"roofline-1": 1, "roofline-8": 8}
 CASE_NAMES = ["roofline", *ROOFLINE_SENDER_COUNTS, *NGINX_URLS, *ROUTER_CASES]
 COLUMNS = ["offered_gbps", "gbps", "gbps_per_core", "router_cores", "wire_bytes_per_byte", "p1_fair_share",
-           "p95_queue_ms", "slices_per_message", "p99_connect_s", "storm_p99_connect_s", "units_per_cpu_s",
+           "waiting_clients", "p95_queue_ms",
+           "slices_per_message", "p99_connect_s", "storm_p99_connect_s", "units_per_cpu_s",
            "late_uplink_fraction", "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
 

@@ -21,8 +21,14 @@ class RouterCase:
     def get_load_options(self, worker_count: int) -> str:
         port_option = f"--port-mbps {self.port_mbps_per_worker * worker_count}"
         return (f"--clients {round(self.clients_per_worker * worker_count)} --warmup {self.warmup_s} "
-                f"--connect {self.warmup_s / 4} {port_option if self.port_mbps_per_worker else ''} "
+                f"--connect {min(self.warmup_s / 4, 2)} {port_option if self.port_mbps_per_worker else ''} "
                 f"{self.load_options}")
+
+
+def declare_demand(case: RouterCase) -> RouterCase:
+    """The router then orders the consoles, for which it needs a longer warm-up."""
+    return dataclasses.replace(case, load_options=f"{case.load_options} --fetch-bytes 20000000000",
+                               warmup_s=20)
 
 
 PRIVATE_LINKS = "--min-mbps 5 --max-mbps 50"
@@ -35,14 +41,17 @@ HANDSHAKE_STORM = RouterCase(f"{PRIVATE_LINKS} --pattern idle --resolve --connec
                              is_warm=False)
 
 # With 8 workers, it is the busiest router of a release: 3,300 consoles, and a port for 40 Gbit/s of content.
-RELEASE = RouterCase("--min-mbps 25 --max-mbps 1000 --tcp-fraction 0.03", clients_per_worker=3300 / 8,
-                     port_mbps_per_worker=44_000 / 8, warmup_s=8, content_count=3)
+RELEASE_EQUAL = RouterCase("--min-mbps 25 --max-mbps 1000 --tcp-fraction 0.03", clients_per_worker=3300 / 8,
+                           port_mbps_per_worker=44_000 / 8, warmup_s=8, content_count=3)
+RELEASE = declare_demand(RELEASE_EQUAL)
 SMALL_OBJECTS = RouterCase(f"{PRIVATE_LINKS} --max-requests 1", clients_per_worker=1500, is_warm=False,
                            cache_ratio=100, content_count=500, size_bytes=500 * 16384)
 
 ROUTER_CASES = {
     "release": RELEASE,
+    "release-equal": RELEASE_EQUAL,
     "release-unlimited": dataclasses.replace(RELEASE, port_mbps_per_worker=0),
+    "release-unlimited-equal": dataclasses.replace(RELEASE_EQUAL, port_mbps_per_worker=0),
     "release-disk": dataclasses.replace(RELEASE, cache_ratio=0.5, has_disk_cache=True),
     "release-cold": dataclasses.replace(RELEASE, is_warm=False),
     "unshaped": RouterCase(),
@@ -56,6 +65,7 @@ ROUTER_CASES = {
     "slow": RouterCase("--min-mbps 1 --max-mbps 1 --buffer-ms 200", 1000, warmup_s=8),
     "shared": RouterCase(SHARED_LINKS, 700, warmup_s=8),
     "shared-overload": RouterCase(SHARED_LINKS, 7500, warmup_s=14),
+    "crowd": declare_demand(RouterCase("--min-mbps 25 --max-mbps 1000", 30_000 / 8, content_count=3)),
     "children": RouterCase(clients_per_worker=20 / 8, has_child_routers=True),
     "cold": RouterCase(SINGLE_PASS, 8, warmup_s=0, is_warm=False),
     "cold-evicting": RouterCase(SINGLE_PASS, 8, warmup_s=0, cache_ratio=0.1, is_warm=False),

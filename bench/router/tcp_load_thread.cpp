@@ -6,7 +6,6 @@ namespace rankcast {
 namespace {
 
 constexpr Duration kRequestInterval = 10ms;
-constexpr double kIpBytesPerSlice = 1220;
 
 }  // namespace
 
@@ -36,7 +35,10 @@ TimePoint TcpLoadThread::poll(TimePoint now, DatagramSink& sink) {
     while (readers_by_face_.size() < readers_.size() &&
            readers_[readers_by_face_.size()].get_start_time() <= now)
       open_next_face();
-    for (ContentReader& reader : readers_) reader.send_requests(now);
+    for (const auto& [face_id, reader] : readers_by_face_) {
+      limit_rate(*reader);
+      reader->send_requests(now);
+    }
   }
   return std::min(request_time_, faces.poll(now, sink));
 }
@@ -47,7 +49,12 @@ void TcpLoadThread::open_next_face() {
   reader.open_face(
       NetworkPath{options->router_address, {}, socket_index}.copy_with_protocol(TransportProtocol::kTcp));
   readers_by_face_[reader.get_face_id()] = &reader;
-  const double rate_bps = std::min(reader.get_capacity_bps(), options->get_port_share_bps());
+}
+
+void TcpLoadThread::limit_rate(const ContentReader& reader) {
+  const bool is_served = reader.get_service_state() == ServiceState::kServed;
+  const double rate_bps =
+      std::min(reader.get_capacity_bps(), is_served ? INFINITY : options->get_port_share_bps());
   if (std::isfinite(rate_bps))
     faces.set_receive_rate_limit(reader.get_face_id(), rate_bps / 8 / kIpBytesPerSlice);
 }

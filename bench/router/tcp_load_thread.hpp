@@ -1,5 +1,6 @@
 // All TCP consoles. Loopback has neither loss nor delay, so each face only limits its rate to that of its
-// access link and to its share of the port, unless the links are external.
+// access link and, until the router orders it, to its share of the port. Its packets occupy the port, but do
+// not wait there.
 #pragma once
 
 #include <map>
@@ -19,11 +20,13 @@ class TcpLoadThread final : public LoadThread, ReaderTable, Node {
   }
   ContentReader& get_reader_by_face(FaceId face_id) override { return *readers_by_face_.at(face_id); }
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    if (options->port) options->port->enqueue_message(now, datagram.size() + testbed::kIpOverheadBytes);
     faces.handle_datagram(now, path, datagram);
   }
   [[nodiscard]] Duration get_max_input_delay() const override { return 1ms; }
   TimePoint poll(TimePoint now, DatagramSink& sink) override;
   void open_next_face();
+  void limit_rate(const ContentReader& reader);
 
   std::deque<ContentReader> readers_;
   std::map<FaceId, ContentReader*> readers_by_face_;

@@ -8,7 +8,6 @@ namespace rankcast {
 namespace {
 
 constexpr Duration kSharedLinkBuffer = 50ms;
-constexpr Duration kPortBuffer = 20ms;
 
 /// Below the least one-way delay of an access link, so no packet can arrive before a timer that has run.
 constexpr Duration kTimerLookahead = 8ms;
@@ -42,12 +41,6 @@ UdpLoadThread::UdpLoadThread(const LoadOptions& load_options, const PatternCatal
       timers_(get_current_time()),
       uplink_packets_(get_current_time()) {
   send_batch_.set_socket(0, socket_.get_descriptor());
-  if (options->port_rate_mbps > 0) {
-    const double rate_bps = options->get_port_share_bps() *
-                            static_cast<double>(options->get_udp_client_count()) /
-                            static_cast<double>(options->thread_count);
-    port_.emplace(testbed::DirectionParameters{.rate_bps = rate_bps, .buffer = kPortBuffer}, thread_index);
-  }
   for (size_t index = thread_index; index < options->get_udp_client_count(); index += options->thread_count) {
     if (options->shared_rate_mbps > 0 && consoles_.size() % options->group_size == 0) {
       shared_links_.emplace_back(testbed::DirectionParameters{.rate_bps = options->shared_rate_mbps * 1e6,
@@ -57,7 +50,6 @@ UdpLoadThread::UdpLoadThread(const LoadOptions& load_options, const PatternCatal
     const NetworkPath path{options->router_address,
                            options->get_client_address(thread_index, consoles_.size())};
     Console& console = consoles_.emplace_back(*this, index, path);
-    if (port_) console.downlink_route.push_back(&*port_);
     if (!shared_links_.empty()) console.downlink_route.push_back(&shared_links_.back());
     console.downlink_route.push_back(&console.downlink);
     schedule_timer(console);
@@ -121,9 +113,10 @@ void UdpLoadThread::schedule_timer(Console& console) {
   timers_.add_value(tick, &console);
 }
 
-void UdpLoadThread::deliver_datagram(TimePoint send_time, Console& console, ByteSpan datagram) {
-  TimePoint arrival_time = send_time;
-  Duration queue_delay{};
+void UdpLoadThread::deliver_datagram(TimePoint send_time, Duration port_delay, Console& console,
+                                     ByteSpan datagram) {
+  TimePoint arrival_time = send_time + port_delay;
+  Duration queue_delay = port_delay;
   for (testbed::LinkModel* link : console.downlink_route) {
     const auto transmission =
         link->transmit_packet(arrival_time, datagram.size() + testbed::kIpOverheadBytes);
@@ -142,11 +135,19 @@ void UdpLoadThread::deliver_message(TimePoint send_time, const ReceivedMessage& 
   Console& console = consoles_.at(load_big_endian(&message.path.local.bytes[14], 2) - 1);
   LoadCounters& counters = get_counters();
   const uint64_t initial_bytes = counters[LoadCounter::kContentBytes];
-  message.visit_datagrams([&](ByteSpan datagram) { deliver_datagram(send_time, console, datagram); });
+  const size_t ip_bytes = message.bytes.size() + (message.get_datagram_count() * testbed::kIpOverheadBytes);
+  SharedPort* port = options->port.get();
+  if (auto port_time = port == nullptr ? send_time : port->enqueue_message(send_time, ip_bytes)) {
+    const Duration spacing =
+        port == nullptr ? 0ns : port->get_transmission_time(ip_bytes / message.get_datagram_count());
+    message.visit_datagrams([&](ByteSpan datagram) {
+      *port_time += spacing;
+      deliver_datagram(send_time, *port_time - send_time, console, datagram);
+    });
+  }
   counters[LoadCounter::kUdpContentBytes] += counters[LoadCounter::kContentBytes] - initial_bytes;
   ++counters[LoadCounter::kDownlinkMessages];
-  counters[LoadCounter::kDownlinkIpBytes] +=
-      message.bytes.size() + (message.get_datagram_count() * testbed::kIpOverheadBytes);
+  counters[LoadCounter::kDownlinkIpBytes] += ip_bytes;
   // No later packet arrives before the last one, so the poll that follows it runs while the state is cached.
   advance_console(console, console.time + poll_delay_);
 }

@@ -44,7 +44,7 @@ class UdpLoadThread final : public LoadThread, DatagramSink {
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
   void advance_console(Console& console, TimePoint end_time);
   void schedule_timer(Console& console);
-  void deliver_datagram(TimePoint send_time, Console& console, ByteSpan datagram);
+  void deliver_datagram(TimePoint send_time, Duration port_delay, Console& console, ByteSpan datagram);
   void deliver_message(TimePoint send_time, const ReceivedMessage& message);
   void send_uplink_packets();
 
@@ -53,7 +53,6 @@ class UdpLoadThread final : public LoadThread, DatagramSink {
   UdpSocket socket_;
   SendBatch send_batch_;
   ReceiveBatch receive_batch_;
-  std::optional<testbed::LinkModel> port_;
   std::deque<testbed::LinkModel> shared_links_;
   std::deque<Console> consoles_;
   std::vector<Bytes> sent_datagrams_;
