@@ -79,12 +79,12 @@ double compute_min_burst_packets(const PathModel& model) {
                   kMaxGroupBurstIntervalSeconds * model.rate_pps);
 }
 
-// Only a busy sender uses it. The burst must fit the buffer of the slowest link, and only a queue shows that
+// Only BurstScaler uses it. The burst must fit the buffer of the slowest link, and only a queue shows that
 // a buffer exceeds the minimum.
 double compute_max_burst_packets(const PathModel& model) {
   if (model.congestion_loss > kFullBufferLoss || model.get_unexpected_loss() > kFullBufferLoss) return 0;
   const double buffer_s = std::clamp(model.mean_queue_delay_s, kMinBufferSeconds, kMaxBurstSeconds);
-  return std::min(buffer_s * model.link_rate_pps, kMaxBurstPackets);
+  return std::min(buffer_s * model.link_rate_pps, double{UINT8_MAX});
 }
 
 double compute_window_packets(const PathModel& model, double pacing_rate_pps) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "face/pacer.hpp"
 #include "wire/probe_schedule.hpp"
 
 namespace rankcast {
@@ -20,9 +21,26 @@ constexpr double kMinBurstIntervalSeconds = 0.002;
 // Every baseline of the probes needs a burst.
 constexpr Duration kMaxBurstInterval = get_phase_duration(ProbePhase::kBaseline);
 
+// The bursts of a crowd meet in a queue at random, so they delay each other for much less than their
+// interval. It grows with the table's rate, because below a few hundred Mbit/s there is little CPU time to
+// save.
+constexpr size_t kMinCrowdFaceCount = 16;
+constexpr double kCrowdIntervalSeconds = 0.012;
+constexpr double kCrowdRatePps = 50'000;
+
+constexpr double kWakeUpsPerBurst = 4;
+
+// The smallest supported queue.
+constexpr double kMaxLossLimitedPackets = 8;
+
+double limit_interval(double interval_s, double max_interval_s) {
+  return interval_s > kMinBurstIntervalSeconds ? std::min(interval_s, max_interval_s) : 0;
+}
+
 }  // namespace
 
-void BurstScaler::record_poll(TimePoint now, TimePoint next_deadline) {
+void BurstScaler::record_poll(TimePoint now, TimePoint next_deadline, size_t face_count, size_t slice_count) {
+  slice_count_ += slice_count;
   if (now > due_time_) busy_time_ += now - due_time_;
   due_time_ = std::max(now, next_deadline);
   if (now < sample_start_time_ + kLoadSampleDuration) return;
@@ -31,19 +49,33 @@ void BurstScaler::record_poll(TimePoint now, TimePoint next_deadline) {
   // One pause of the process counts as one sample, and a long idle time as many.
   const double sample_count = load_ > kTargetLoad ? 1 : sample_duration_s / to_seconds(kLoadSampleDuration);
   const double interval_s =
-      std::max(burst_interval_s_, kMinBurstIntervalSeconds) * std::exp(sample_count * (load_ - kTargetLoad));
-  burst_interval_s_ =
-      interval_s > kMinBurstIntervalSeconds ? std::min(interval_s, to_seconds(kMaxBurstInterval)) : 0;
+      std::max(load_interval_s_, kMinBurstIntervalSeconds) * std::exp(sample_count * (load_ - kTargetLoad));
+  load_interval_s_ = limit_interval(interval_s, to_seconds(kMaxBurstInterval));
+  const double rate_pps = static_cast<double>(std::exchange(slice_count_, 0)) / sample_duration_s;
+  loss_limited_rate_pps_ = static_cast<double>(std::exchange(loss_limited_count_, 0)) / sample_duration_s;
+  crowd_interval_s_ = limit_interval(kCrowdIntervalSeconds * rate_pps / kCrowdRatePps,
+                                     face_count < kMinCrowdFaceCount ? 0 : kCrowdIntervalSeconds);
 }
 
 double BurstScaler::get_irreducible_load() const {
-  return burst_interval_s_ < to_seconds(kMaxBurstInterval) ? 0 : load_;
+  return load_interval_s_ < to_seconds(kMaxBurstInterval) ? 0 : load_;
 }
 
 size_t BurstScaler::scale_burst(double rate_pps, size_t min_packets, size_t max_packets) const {
-  if (!is_busy()) return min_packets;
-  const double packets = std::min(rate_pps * burst_interval_s_, static_cast<double>(max_packets));
-  return std::max(min_packets, static_cast<size_t>(packets));
+  if (!prefers_long_bursts()) return min_packets;
+  const auto limit_packets = static_cast<double>(max_packets);
+  // On average, a burst grows for half of the slack.
+  const double slack_packets = std::isinf(rate_pps) ? 0 : rate_pps * to_seconds(get_slack()) / 2;
+  return static_cast<size_t>(std::max(static_cast<double>(min_packets),
+                                      std::min(rate_pps * get_interval_s(), limit_packets - slack_packets)));
+}
+
+Duration BurstScaler::get_slack() const {
+  return std::min(from_seconds(get_interval_s() / kWakeUpsPerBurst), Pacer::kMaxSlack);
+}
+
+Duration BurstScaler::get_loss_limited_slack() const {
+  return std::min(get_slack(), from_seconds(kMaxLossLimitedPackets / (loss_limited_rate_pps_ + 1)));
 }
 
 }  // namespace rankcast

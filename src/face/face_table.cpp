@@ -197,7 +197,9 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   table.context.has_notified_listeners = false;
   table.endpoint.send_replies(sink);
   table.tcp_endpoint.begin_poll(now, sink);
-  const uint64_t slice_limit = table.context.counters.slices_sent + kMaxSlicesPerPoll;
+  const auto count_slices = [&table, initial_count = table.context.counters.slices_sent] {
+    return table.context.counters.slices_sent - initial_count;
+  };
   // The faces wait for a blocked sink in the order of their deadlines. A client sends no Data, and a full
   // queue on one of its links must not delay the others.
   const auto is_blocked = [&] { return get_options().role != Role::kClient && sink.is_blocked(); };
@@ -211,13 +213,13 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     } else {
       table.poll_face(face, sink);
     }
-    if (table.context.counters.slices_sent >= slice_limit) break;
+    if (count_slices() >= kMaxSlicesPerPoll) break;
   }
   table.tcp_endpoint.finish_poll(sink);
   const TimePoint deadline = is_blocked() ? kNoDeadline
                                           : std::min(table.registry.get_wake_time(now, kMaxFacesPerPoll),
                                                      table.tcp_endpoint.get_deadline());
-  table.context.burst_scaler.record_poll(now, deadline);
+  table.context.burst_scaler.record_poll(now, deadline, table.registry.get_face_count(), count_slices());
   return table.context.has_notified_listeners ? now : deadline;
 }
 

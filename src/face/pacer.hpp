@@ -37,6 +37,9 @@ class Pacer {
     if (is_first_rate) tokens_ = static_cast<double>(burst_packets_);
   }
 
+  /// It applies until the next set_rate().
+  void extend_slack(Duration slack) { slack_ = std::max(slack_, slack); }
+
   /// While a limit is set, no burst exceeds it or kMinTurnRatePps, and a late face keeps up to that many
   /// further tokens. A slow face then keeps its rate on a saturated thread, and the fast ones take equal
   /// turns.

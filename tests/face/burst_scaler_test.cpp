@@ -33,7 +33,7 @@ TEST_F(BurstScalerTest, LastingLoadLengthensBurstsUntilItEnds) {
   run_for(1500ms, 1);
   EXPECT_EQ(scaler_.get_irreducible_load(), 1);
   EXPECT_EQ(get_burst_packets(), 40);
-  EXPECT_EQ(scaler_.scale_burst(500, 2, 10), 10);
+  EXPECT_EQ(scaler_.scale_burst(500, 2, 10), 9);  // The slack adds the last one.
   EXPECT_EQ(scaler_.scale_burst(5, 2, 48), 2);
   EXPECT_EQ(scaler_.scale_burst(INFINITY, 2, 48), 48);
 
@@ -55,6 +55,27 @@ TEST_F(BurstScalerTest, IdleTimeEndsTheLongBursts) {
   scaler_.record_poll(now_, kNoDeadline);
   scaler_.record_poll(now_ + 5s, kNoDeadline);
   EXPECT_FALSE(scaler_.is_busy());
+}
+
+TEST_F(BurstScalerTest, CrowdGetsLongBurstsAndSlackByItsRateWithoutLoad) {
+  const auto send_slices = [&](size_t face_count, size_t count_per_ms, size_t loss_limited_count = 0) {
+    for (const TimePoint end_time = now_ + 1s; now_ < end_time; now_ += 1ms) {
+      scaler_.count_loss_limited_slices(loss_limited_count);
+      scaler_.record_poll(now_, now_ + 1ms, face_count, count_per_ms);
+    }
+    EXPECT_FALSE(scaler_.is_busy());
+    return scaler_.scale_burst(2000, 2, 48);
+  };
+  EXPECT_EQ(send_slices(15, 100), 2);
+  EXPECT_EQ(send_slices(100, 5), 2);
+  EXPECT_EQ(scaler_.get_slack(), 0s);
+  EXPECT_NEAR(send_slices(100, 25), 12, 1);
+  EXPECT_EQ(send_slices(100, 100, 2), 24);
+  EXPECT_EQ(scaler_.get_loss_limited_slack(), 3ms);
+
+  send_slices(100, 100, 80);
+  EXPECT_EQ(scaler_.get_slack(), 3ms);
+  EXPECT_NEAR(to_seconds(scaler_.get_loss_limited_slack()), 1e-4, 1e-6);
 }
 
 TEST(LateBurstLimitTest, GrowsOnlyWhileTheReceiverReportsNeitherQueueNorLoss) {

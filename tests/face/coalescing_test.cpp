@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "face/face_registry.hpp"
+#include "face/paced_sender.hpp"
 
 namespace rankcast {
 namespace {
@@ -20,6 +21,20 @@ TEST(PacerTest, SlackKeepsTheRateAndBoundsTheBurstSize) {
       EXPECT_NEAR(packet_count, rate_pps, 2 * burst_packets);
     }
   }
+}
+
+TEST(PacedSenderTest, OnlyAReceiverThatStatesAMaximumBurstGetsTheSlackOfACrowd) {
+  FaceContext context(FaceTableOptions{});
+  TimePoint now{100s};
+  for (; now < TimePoint(101s); now += 1ms) context.burst_scaler.record_poll(now, now + 1ms, 100, 100);
+  const FaceInfo info;
+  PacedSender sender(context, info);
+  sender.handle_feedback(now, {.pacing_rate_pps = 5000, .burst_packets = 4});
+  EXPECT_LT(sender.get_slack(), 500us);
+  EXPECT_FALSE(sender.has_long_bursts());
+  sender.handle_feedback(now, {.pacing_rate_pps = 5000, .burst_packets = 4, .max_burst_packets = 40});
+  EXPECT_EQ(sender.get_slack(), 3ms);
+  EXPECT_TRUE(sender.has_long_bursts());
 }
 
 TEST(FaceRegistryTest, WakesAtTheLastDeadlineWithinTheSlackOfEarlierFaces) {

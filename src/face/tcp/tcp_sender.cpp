@@ -9,6 +9,8 @@ constexpr size_t kMaxMessagePartBytes = kMaxDatagramBytes - 2;
 // acknowledgement.
 constexpr double kLimitedBurstSeconds = 0.01;
 
+constexpr double kMaxPacedBurstSeconds = 0.006;
+
 }  // namespace
 
 TcpSender::TcpSender(FaceContext& context, FaceInfo& info, TransportListener& listener)
@@ -24,7 +26,11 @@ void TcpSender::handle_ping(TimePoint now, const TcpPing& ping) {
   rate_limit_pps_ = ping.rate_limit_pps == 0 ? INFINITY : static_cast<double>(ping.rate_limit_pps);
   if (ping.feedback) {
     if (!pacer_) pacer_.emplace(*context_, *info_);
-    pacer_->handle_feedback(now, *ping.feedback);
+    // The kernel paces a longer burst, but it would delay the face's own probes.
+    Feedback feedback = *ping.feedback;
+    feedback.max_burst_packets =
+        static_cast<uint8_t>(std::min<double>(kMaxPacedBurstSeconds * feedback.pacing_rate_pps, UINT8_MAX));
+    pacer_->handle_feedback(now, feedback);
   }
   queue_packet(TcpPong{ping.timestamp, pacer_ ? pacer_->get_rate_hint_pps() : 0,
                        pacer_ && pacer_->has_shared_faces()});

@@ -56,6 +56,7 @@ class TcpSender {
   size_t send_queued_packets(DatagramSink& sink, size_t writable_bytes);
 
   [[nodiscard]] TimePoint get_send_time() const;
+  [[nodiscard]] Duration get_slack() const { return context_->burst_scaler.get_slack(); }
   [[nodiscard]] size_t get_control_backlog() const { return control_queue_.get_memory_bytes(); }
   [[nodiscard]] size_t get_message_backlog() const { return message_queue_.get_memory_bytes(); }
 

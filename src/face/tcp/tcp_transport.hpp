@@ -37,6 +37,7 @@ class TcpTransport final : public Transport {
   LinkEstimate get_link_estimate() override;
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;
+  [[nodiscard]] Duration get_slack() const override { return sender_.get_slack(); }
   void send_close(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] bool has_ended() const override { return has_ended_; }
   [[nodiscard]] size_t get_message_backlog() const override { return sender_.get_message_backlog(); }

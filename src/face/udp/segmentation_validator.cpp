@@ -6,8 +6,8 @@ namespace {
 // A false alarm costs about two round trips without offload.
 constexpr uint64_t kMaxConsecutiveLosses = 16;
 
-// A full queue drops whole bursts, and those of a busy sender are long. False alarms would saturate it.
-constexpr uint64_t kMaxBusyConsecutiveLosses = 256;
+// A full queue drops whole bursts, which BurstScaler lengthens. False alarms would saturate the sender.
+constexpr uint64_t kMaxLongBurstLosses = 256;
 
 constexpr uint64_t kFirstPairDistance = 16;
 constexpr size_t kPairPackets = 2;
@@ -27,8 +27,8 @@ bool SegmentationValidator::begin_run(uint64_t sequence_number, size_t count) {
 }
 
 void SegmentationValidator::handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number,
-                                               bool is_sender_busy) {
-  const uint64_t max_loss_count = is_sender_busy ? kMaxBusyConsecutiveLosses : kMaxConsecutiveLosses;
+                                               bool has_long_bursts) {
+  const uint64_t max_loss_count = has_long_bursts ? kMaxLongBurstLosses : kMaxConsecutiveLosses;
   for (size_t index = 0; index < report.run_lengths.size(); ++index) {
     const uint32_t count = report.run_lengths[index];
     if (count == 0) continue;

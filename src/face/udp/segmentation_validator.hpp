@@ -19,7 +19,7 @@ class SegmentationValidator {
 
   /// `next_sequence_number` is that of the first packet that has not been sent.
   void handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number,
-                          bool is_sender_busy = false);
+                          bool has_long_bursts = false);
 
  private:
   bool is_validated_ = true;
