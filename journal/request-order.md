@@ -107,7 +107,7 @@ The cells are the worst stretch in smaller versions of the three cases, seed 1.
 | A window of what arrived in the last 1.5 s or 0.8 s instead | 1.19, 1.14 | 1.35, 1.36 | |
 
 No window helps the cold restart. The likely cause is the 40 MiB that each console had requested before it, which a tree cannot withdraw.
-For thin uplinks to add up, the consumer must select the frame together with the router: it would need the unstarted frames as units of its set.
+For thin uplinks to add up, the consumer must select the frame together with the router: it would need the unstarted frames as units of its set. [unordered-frames.md](unordered-frames.md) replaced this design.
 
 ## Results
 

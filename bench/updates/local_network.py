@@ -45,12 +45,12 @@ class LocalNetwork(contextlib.ExitStack):
             self.origins.append(self.start_daemon("origin", "--store", store_name, "--origin-count", "2")[0])
         self.router, self.router_admin = self.start_daemon("router")
 
-    def start_daemon(self, *arguments: str) -> list[str]:
-        """Returns the daemon's address and its admin address."""
+    def start_daemon(self, *arguments: str, peers: list[str] | None = None) -> list[str]:
+        """Returns the daemon's address and its admin address. `peers` replaces the origins."""
         process = self.enter_context(subprocess.Popen(
             [self.program, *arguments, "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0", "--trust",
              "publisher.pub", "--network-key", "network.key", "--log-level", "error",
-             *(f"--peer={origin}" for origin in self.origins)],
+             *(f"--peer={peer}" for peer in peers or self.origins)],
             cwd=self.directory, stdout=subprocess.PIPE, text=True))
         self.callback(process.terminate)
         assert process.stdout

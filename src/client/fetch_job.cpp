@@ -20,8 +20,6 @@ constexpr Duration kOptionalRequestTimeout = 2s;
 /// A slow callback or a starved process makes every poll look like the end of a suspension.
 constexpr int kMaxRepetitionCount = 2;
 
-constexpr size_t kMinScarceWindowSize = 32;
-
 /// Returns a text such as "4.1 of 6.0 GB".
 std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
   constexpr std::array<std::pair<double, const char*>, 3> kUnits{{{1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}};
@@ -135,27 +133,30 @@ void FetchJob::request_range(GenerationIndex begin, GenerationIndex end) {
 
 void FetchJob::request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                                      GenerationIndex end) {
-  requested_count_ += end - begin;
-  if (announced_count_) *announced_count_ -= std::min<size_t>(*announced_count_, end - begin);
+  count_requests(end - begin);
   requested_contents_.insert(content->content_id);
   if (!result_) consumer_->request_range(content, begin, end);
 }
 
-void FetchJob::watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) {
+void FetchJob::count_requests(size_t generation_count) {
+  requested_count_ += generation_count;
+  if (announced_count_) *announced_count_ -= std::min(*announced_count_, generation_count);
+}
+
+void FetchJob::watch_scarcity(const ContentId& content_id, const ScarcityHandler& handler) {
   requested_contents_.insert(content_id);
-  consumer_->watch_availability(content_id, [this, handler](const GenerationSet& generations) {
-    has_scarce_router_ = !generations.is_empty();
-    handler(generations);
+  consumer_->watch_scarcity(content_id, [this, content_id, handler] {
+    UnorderedRequest request = handler();
+    for (const auto& [begin, end] : request.generations.get_ranges()) {
+      count_requests(end - begin);
+      for (GenerationIndex index = begin; request.is_optional && index < end; ++index)
+        optional_requests_.insert({content_id, index});
+    }
+    return std::move(request.generations);
   });
 }
 
-// What a scarce router has may be gone by the time that a long queue of requests reaches it.
-size_t FetchJob::get_window_size() const {
-  const size_t count = consumer_->get_max_active_generations();
-  return has_scarce_router_
-             ? std::min(count, kMinScarceWindowSize + (2 * consumer_->estimate_generations_in_flight()))
-             : count;
-}
+size_t FetchJob::get_window_size() const { return consumer_->get_max_active_generations(); }
 
 void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                            GenerationIndex index) {
@@ -192,11 +193,13 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
     const std::optional<NackReason> reason = consumer_->get_next_hop_status(face_id).last_nack_reason;
     return reason == NackReason::kNoRoute || reason == NackReason::kUnavailable;
   };
+  const auto has_optional_request = [this](const ContentId& content_id) {
+    const auto request = optional_requests_.lower_bound({content_id, 0});
+    return request != optional_requests_.end() && request->content_id == content_id;
+  };
   // An outage of the origins is likely to end before the download that would replace a started delta does.
-  const bool is_interrupted = !resolver_->has_current_path() &&
-                              std::ranges::any_of(optional_requests_, [this](const GenerationKey& key) {
-                                return started_optional_contents_.contains(key.content_id);
-                              });
+  const bool is_interrupted =
+      !resolver_->has_current_path() && std::ranges::any_of(started_optional_contents_, has_optional_request);
   // One router can lack a route while another waits for its upstream.
   const bool is_pending = std::ranges::any_of(paths_->list_faces(), [&](FaceId face_id) {
     return !has_rejected(face_id) && consumer_->get_next_hop_status(face_id).has_requests &&
@@ -209,14 +212,15 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
   if (now >= end_time && std::ranges::any_of(paths_->list_faces(), has_rejected)) {
     for (const GenerationKey& key : optional_requests_) unavailable_contents_.insert(key.content_id);
   }
+  if (std::ranges::none_of(unavailable_contents_, has_optional_request))
+    return now < end_time ? end_time : kNoDeadline;
   std::vector<GenerationKey> failed_keys;
   std::ranges::copy_if(optional_requests_, std::back_inserter(failed_keys), [this](const GenerationKey& key) {
     return unavailable_contents_.contains(key.content_id);
   });
   for (const GenerationKey& key : failed_keys) consumer_->cancel_content(key.content_id);
   for (const GenerationKey& key : failed_keys) handle_generation(now, key, nullptr);
-  if (!failed_keys.empty()) return now;
-  return now < end_time ? end_time : kNoDeadline;
+  return now;
 }
 
 void FetchJob::request_hash_page(GenerationIndex index) {
@@ -307,7 +311,6 @@ void FetchJob::begin_content(TimePoint now) {
 
 void FetchJob::cancel_requests() {
   for (const ContentId& content_id : requested_contents_) consumer_->cancel_content(content_id);
-  has_scarce_router_ = false;
   optional_requests_.clear();
   if (lookup_->is_running()) resolver_->restart_request();
   lookup_->cancel_lookup();
@@ -413,12 +416,10 @@ void FetchJob::reset_timeout(TimePoint now) {
 }
 
 void FetchJob::apply_back_pressure() {
-  if (!manifest_) return;
-  if (output_->is_backlogged()) {
-    consumer_->pause_ranges(manifest_->content_id);
-  } else {
-    consumer_->resume_ranges(manifest_->content_id);
-  }
+  const bool is_backlogged = manifest_ && output_->is_backlogged();
+  if (!std::exchange(was_backlogged_, is_backlogged) && !is_backlogged) return;
+  for (const ContentId& content_id : requested_contents_)
+    is_backlogged ? consumer_->pause_ranges(content_id) : consumer_->resume_ranges(content_id);
 }
 
 TimePoint FetchJob::check_timeout(TimePoint now) {

@@ -47,7 +47,7 @@ class FetchJob final : private FetchOutputListener {
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation);
   void request_range(GenerationIndex begin, GenerationIndex end) override;
-  void watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) override;
+  void watch_scarcity(const ContentId& content_id, const ScarcityHandler& handler) override;
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
                              GenerationIndex end) override;
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
@@ -82,6 +82,7 @@ class FetchJob final : private FetchOutputListener {
   TimePoint check_optional_requests(TimePoint now);
   void begin_content(TimePoint now);
   void finish_content(TimePoint now);
+  void count_requests(size_t generation_count);
   void apply_back_pressure();
   TimePoint check_timeout(TimePoint now);
   TimePoint check_deadline(TimePoint now);
@@ -120,7 +121,7 @@ class FetchJob final : private FetchOutputListener {
   bool are_all_routers_isolated_ = false;  ///< At the last lookup.
   bool is_preloading_ = false;             ///< A commit under embargo does not end the fetch.
   bool is_cancelled_ = false;
-  bool has_scarce_router_ = false;  ///< For the content that the output watches.
+  bool was_backlogged_ = false;
   bool was_paused_ = false;
   bool was_suspended_ = false;  ///< Since the last request for the name.
   int repetition_count_ = 0;    ///< Of that request, because of suspensions.

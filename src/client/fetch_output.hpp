@@ -7,11 +7,11 @@
 #include "base/identifiers.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
+#include "content/generation_set.hpp"
 
 namespace rankcast {
 
 class Generation;
-class GenerationSet;
 struct ContentReference;
 struct Manifest;
 struct NameRecord;
@@ -27,6 +27,11 @@ struct FetchProgress {
   std::optional<uint64_t> download_bytes;  ///< The content bytes that the output needs from the network.
   std::optional<uint64_t> disk_bytes;      ///< The free space that the installation needs.
   bool is_confirmed_by_origins = false;    ///< Valid from OutputPhase::kCommitting.
+};
+
+struct UnorderedRequest {
+  GenerationSet generations;
+  bool is_optional = false;  ///< As in FetchOutputListener::request_optional_generation().
 };
 
 /// The fetch, as its output sees it. The output calls it on the node's thread.
@@ -74,12 +79,12 @@ class FetchOutputListener {
   /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
   [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }
 
-  /// Receives the generations that a scarce router has or is fetching, or an empty set if none is scarce.
-  using AvailabilityHandler = std::function<void(const GenerationSet&)>;
+  using ScarcityHandler = std::function<UnorderedRequest()>;
 
-  /// For an output that orders a long read by itself. `handler` runs a few times per second while the order
-  /// matters to a router. A later call for the same content replaces it.
-  virtual void watch_availability(const ContentId& /*content_id*/, const AvailabilityHandler& /*handler*/) {}
+  /// For an output that orders a long read by itself. `handler` runs once, if the order starts to matter to a
+  /// router. The fetch requests its result, in the order that suits the routers, while the output is not
+  /// backlogged. A later call for the same content replaces `handler`.
+  virtual void watch_scarcity(const ContentId& /*content_id*/, const ScarcityHandler& /*handler*/) {}
 
   /// Returns how many generations may be in flight now. It limits an output that requests them one by one.
   [[nodiscard]] virtual size_t get_window_size() const { return kDefaultWindowSize; }

@@ -48,25 +48,27 @@ void AvailabilityTracker::handle_message(TimePoint now, FaceId face_id, MessageC
   source.next_query_time = now + kQueryInterval;
   source.upstream_latency = message->upstream_latency;
   source.upstream_rate_pps = message->upstream_rate_pps;
-  if (!source.available && message->kind == Kind::kAvailability) cancel_backlog(*content, face_id);
+  if (message->kind == Kind::kAvailability) {
+    notify_watcher(*content);
+    if (!source.available) cancel_backlog(*content, face_id);
+  }
   message->pending.add_ranges(message->cached.get_ranges());
   source.available =
       message->kind == Kind::kAvailability ? std::optional(std::move(message->pending)) : std::nullopt;
   source.cached = std::move(message->cached);
   source.upstream = std::move(message->upstream);
   tables_->needs_scheduling = true;
-  notify_watcher(now, *content);
 }
 
-void AvailabilityTracker::notify_watcher(TimePoint now, ContentFetch& content) {
-  const auto watcher = watchers_.find(content.manifest->content_id);
-  if (watcher == watchers_.end()) return;
-  HopList hops = tables_->hops.list_usable_hops(now, content);
-  std::erase_if(hops,
-                [&](const NextHop* hop) { return content.find_available_set(hop->face_id) == nullptr; });
-  watcher->second(hops.empty() ? GenerationSet{}
-                               : *content.find_available_set(
-                                     std::ranges::max(hops, {}, &NextHop::get_rate_pps)->face_id));
+void AvailabilityTracker::notify_watcher(ContentFetch& content) {
+  const auto watcher = watchers_.extract(content.manifest->content_id);
+  if (watcher.empty()) return;
+  const GenerationSet generations = watcher.mapped()();
+  content.add_range_bytes(generations.count_bytes(content.manifest->size_bytes));
+  content.unordered_generations.add_ranges(generations.get_ranges());
+  for (const GenerationRange& range : std::exchange(content.ranges, {})) {
+    content.unordered_generations.add_range(range);
+  }
 }
 
 // The requests fill the window of the link, so a thin uplink would serve them for seconds. All routers have

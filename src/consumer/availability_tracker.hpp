@@ -12,7 +12,7 @@ class AvailabilityTracker final : private FaceListener {
     tables.faces->add_listener(*this);
   }
 
-  void add_watcher(const ContentId& content_id, AvailabilityHandler handler) {
+  void add_watcher(const ContentId& content_id, ScarcityHandler handler) {
     watchers_[content_id] = std::move(handler);
   }
   void remove_watcher(const ContentId& content_id) { watchers_.erase(content_id); }
@@ -23,12 +23,12 @@ class AvailabilityTracker final : private FaceListener {
 
  private:
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
-  void notify_watcher(TimePoint now, ContentFetch& content);
+  void notify_watcher(ContentFetch& content);
   void cancel_backlog(const ContentFetch& content, FaceId face_id);
   void handle_face_down(TimePoint now, FaceId face_id) override;
 
   ConsumerTables* tables_;
-  std::map<ContentId, AvailabilityHandler> watchers_;
+  std::map<ContentId, ScarcityHandler> watchers_;
 };
 
 }  // namespace rankcast

@@ -257,12 +257,11 @@ void Consumer::request_range(const std::shared_ptr<const Manifest>& manifest, Ge
   } else {
     content.ranges.push_back({begin, end});
   }
-  content.range_bytes =
-      std::min(manifest->size_bytes, content.range_bytes + ((end - begin) * kGenerationBytes));
+  content.add_range_bytes((end - begin) * kGenerationBytes);
   implementation_->tables_.needs_scheduling = true;
 }
 
-void Consumer::watch_availability(const ContentId& content_id, AvailabilityHandler handler) {
+void Consumer::watch_scarcity(const ContentId& content_id, ScarcityHandler handler) {
   implementation_->tracker_.add_watcher(content_id, std::move(handler));
 }
 

@@ -104,7 +104,7 @@ struct UpstreamStatus {
   double rate_pps = 0;       ///< Of all links together.
 };
 
-using AvailabilityHandler = std::function<void(const GenerationSet&)>;
+using ScarcityHandler = std::function<GenerationSet()>;
 
 class Consumer {
  public:
@@ -126,9 +126,9 @@ class Consumer {
   void request_range(const std::shared_ptr<const Manifest>& manifest, GenerationIndex begin,
                      GenerationIndex end);
 
-  /// For a caller that orders a long read by itself, and requests it in short ranges. `handler` receives what
-  /// the fastest scarce next hop has or is fetching, until cancel_content().
-  void watch_availability(const ContentId& content_id, AvailabilityHandler handler);
+  /// For a caller that orders a long read by itself, and requests it in short ranges. `handler` runs once,
+  /// when a next hop first is scarce. Its result and the unstarted short ranges then count as one long range.
+  void watch_scarcity(const ContentId& content_id, ScarcityHandler handler);
 
   /// While paused, no further generation of the content's ranges starts. This is the disk's back-pressure.
   void pause_ranges(const ContentId& content_id);

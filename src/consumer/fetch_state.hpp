@@ -302,6 +302,10 @@ struct ContentFetch {
   }
   [[nodiscard]] bool has_ranges() const { return !ranges.empty() || !unordered_generations.is_empty(); }
 
+  void add_range_bytes(uint64_t size_bytes) {
+    range_bytes = std::min(manifest->size_bytes, range_bytes + size_bytes);
+  }
+
   /// Returns nullptr unless the hop is scarce.
   [[nodiscard]] const GenerationSet* find_available_set(FaceId face_id) const {
     const auto source = sources.find(face_id);
@@ -328,7 +332,7 @@ struct ContentFetch {
   uint64_t current_round = kFirstOrdinaryRound;       ///< The latest that has started.
   std::deque<GenerationRange> ranges;                 ///< The short ones, which start first and in order.
   GenerationSet unordered_generations;                ///< Of the long ranges.
-  GenerationIndex cursor = 0;                         ///< Follows the last of those that has started.
+  GenerationIndex cursor = 0;                         ///< Follows the last of all ranges that has started.
   std::map<FaceId, ContentSource> sources;
   size_t active_count = 0;
   uint64_t range_bytes = 0;          ///< Of all ranges so far.

@@ -148,7 +148,6 @@ GenerationFetch& FetchTable::take_next_generation(ContentFetch& content) {
 
 GenerationFetch& FetchTable::take_unordered_generation(ContentFetch& content, GenerationIndex index) {
   content.unordered_generations.remove_index(index);
-  content.cursor = index + 1;
   return add_range_fetch(content, index);
 }
 
@@ -159,6 +158,7 @@ void FetchTable::return_unordered_generation(GenerationFetch& fetch) {
 
 GenerationFetch& FetchTable::add_range_fetch(ContentFetch& content, GenerationIndex index) {
   GenerationFetch& fetch = find_or_add_fetch(content, index);
+  content.cursor = index + 1;
   fetch.is_in_range = true;
   fetch.target_ranks = fetch.full_ranks;
   return fetch;

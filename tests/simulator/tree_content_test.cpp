@@ -45,6 +45,29 @@ TEST(TreeContentTest, BothOutputsReceiveAllFilesWithAndWithoutPayload) {
   }
 }
 
+TEST(TreeContentTest, ThinUplinksAddUp) {
+  const SimulatedRun run = simulate_text(R"(schema_version = 1
+link_classes.uplink = {downlink_mbps = 12, uplink_mbps = 12, rtt_ms = 20}
+link_classes.fast = {downlink_mbps = 50, uplink_mbps = 10, rtt_ms = 20}
+link_classes.slow = {downlink_mbps = 3, uplink_mbps = 3, rtt_ms = 20}
+node_groups = [{name = "origin", role = "origin", count = 2}, {name = "left", role = "router", count = 1},
+               {name = "right", role = "router", count = 1}]
+links = [{downstream = "left", upstream = "origin", link_class = "uplink"},
+         {downstream = "right", upstream = "origin", link_class = "uplink"}]
+content = [{name = "patch", format = "tree", size_bytes = 80e6}]
+criteria = [{metric = "unexpected_result_count", max = 0}, {metric = "stretch", groups = ["both"], max = 1.3},
+            {metric = "receive_amplification", max = 1.1}]
+client_groups = [
+  {name = "both", content = "patch", count = 1, interfaces = [
+    {router_group = "left", link_class = "fast"}, {router_group = "right", link_class = "fast"}]},
+  {name = "leftmost", content = "patch", count = 1, interfaces = [
+    {router_group = "left", link_class = "fast"}, {router_group = "right", link_class = "slow"}]},
+  {name = "rightmost", content = "patch", count = 1, interfaces = [
+    {router_group = "right", link_class = "fast"}]}])",
+                                         {.payload_mode = PayloadMode::kOmitted});
+  EXPECT_TRUE(run.has_passed()) << run.summary;
+}
+
 TEST(TreeContentTest, ATreeMayHaveAlmostNoBytes) {
   for (const char* keys : {"size_bytes = 0", "size_bytes = 1", "size_bytes = 100"}) {
     const SimulatedRun run = simulate_tree(keys, PayloadMode::kIncluded);

@@ -17,8 +17,8 @@ struct RequestRecorder final : FetchOutputListener {
   void announce_requests(const ContentId& /*content_id*/, size_t generation_count) override {
     announced_count += generation_count;
   }
-  void watch_availability(const ContentId& /*content_id*/, const AvailabilityHandler& handler) override {
-    availability_handler = handler;
+  void watch_scarcity(const ContentId& /*content_id*/, const ScarcityHandler& handler) override {
+    scarcity_handler = handler;
   }
   [[nodiscard]] size_t get_window_size() const override { return window_size; }
   void handle_output_progress(TimePoint /*now*/, uint64_t /*resumed_bytes*/) override {}
@@ -28,13 +28,14 @@ struct RequestRecorder final : FetchOutputListener {
   size_t window_size = 160;
   size_t announced_count = 0;
   std::vector<GenerationIndex> indexes;
-  AvailabilityHandler availability_handler;
+  ScarcityHandler scarcity_handler;
 };
 
 class FrameFetcherTest : public testing::Test {
  protected:
   static constexpr size_t kFrameCount = 500;
   static constexpr size_t kFrameBytes = 300'000;
+  static constexpr GenerationIndex kGenerationCount = (kFrameCount * kFrameBytes / kGenerationBytes) + 1;
 
   void start_batch() {
     std::vector<FrameRequest> requests(kFrameCount);
@@ -52,11 +53,31 @@ class FrameFetcherTest : public testing::Test {
   /// Answers the oldest requests, and returns how many remain unanswered.
   size_t answer_requests(size_t count) {
     for (; count > 0 && answered_count_ < recorder_.indexes.size(); --count) {
-      fetcher_.handle_generation({{}, recorder_.indexes[answered_count_++]}, generation_);
-      while (executor_.run_step()) {
-      }
+      deliver_generation(recorder_.indexes[answered_count_++]);
     }
     return recorder_.indexes.size() - answered_count_;
+  }
+
+  void run_tasks() {
+    while (executor_.run_step()) {
+    }
+  }
+
+  void deliver_generation(GenerationIndex index) {
+    fetcher_.handle_generation({{}, index}, generation_);
+    run_tasks();
+    max_held_count_ = std::max(max_held_count_, generation_.use_count() - 1);
+  }
+
+  /// Returns the generations that the batch leaves to the fetch.
+  std::vector<GenerationIndex> start_unordered_batch() {
+    start_batch();
+    return recorder_.scarcity_handler().generations.list_indexes({0, kGenerationCount});
+  }
+
+  void expect_complete_batch() {
+    EXPECT_TRUE(is_complete_);
+    EXPECT_EQ(frame_counts_, std::vector(kFrameCount, 1));
   }
 
   Pack pack_{.content = std::make_shared<Manifest>(Manifest{.size_bytes = kFrameCount * kFrameBytes}),
@@ -68,27 +89,64 @@ class FrameFetcherTest : public testing::Test {
   FrameFetcher fetcher_{tasks_, recorder_};
   std::vector<int> frame_counts_ = std::vector(kFrameCount, 0);
   size_t answered_count_ = 0;
+  long max_held_count_ = 0;
   bool is_complete_ = false;
 };
 
-TEST_F(FrameFetcherTest, LongBatchSkipsToTheAvailableFramesAndFetchesEachGenerationOnce) {
+TEST_F(FrameFetcherTest, RunsInAnyOrderFetchEachGenerationOnce) {
   recorder_.window_size = 64;
-  start_batch();
+  std::vector<GenerationIndex> indexes = start_unordered_batch();
+  EXPECT_LE(recorder_.indexes.size(), 65);
+  // The frames that have started can be the last to arrive.
+  indexes.insert(indexes.end(), recorder_.indexes.begin(), recorder_.indexes.end());
+  EXPECT_EQ(indexes.size(), kGenerationCount);
+  std::ranges::stable_sort(indexes, {}, [](GenerationIndex index) { return ((index / 20) + 1) * 7 % 11; });
   const size_t initial_count = recorder_.indexes.size();
-  EXPECT_LE(initial_count, 65);
-  ASSERT_TRUE(recorder_.availability_handler);
-  recorder_.availability_handler({{400, 440}, {500, 520}});
-  answer_requests(80);
-  const size_t later_count = recorder_.indexes.size();
-  recorder_.availability_handler({{200, 240}, {400, 440}});
+  for (const GenerationIndex index : indexes) deliver_generation(index);
+  expect_complete_batch();
+  EXPECT_EQ(recorder_.indexes.size(), initial_count);
+}
 
+TEST_F(FrameFetcherTest, ScatteredGenerationsAreFetchedAgainInsteadOfFillingTheMemory) {
+  recorder_.window_size = 16;
+  std::vector<GenerationIndex> indexes = start_unordered_batch();
   answer_requests(SIZE_MAX);
+  std::ranges::stable_sort(indexes, {}, [](GenerationIndex index) { return index % 3; });
+  for (const GenerationIndex index : indexes) {
+    deliver_generation(index);
+    answer_requests(SIZE_MAX);
+  }
+  expect_complete_batch();
+  EXPECT_LE(max_held_count_, 48);
+  EXPECT_LT(recorder_.indexes.size(), kGenerationCount);
+}
+
+TEST_F(FrameFetcherTest, SlowDiskPausesAnUnorderedBatch) {
+  const std::vector<GenerationIndex> indexes = start_unordered_batch();
+  size_t count = 0;
+  while (!fetcher_.is_backlogged()) fetcher_.handle_generation({{}, indexes.at(count++)}, generation_);
+  EXPECT_LE(count, 64);
+  run_tasks();
+  EXPECT_FALSE(fetcher_.is_backlogged());
+}
+
+TEST_F(FrameFetcherTest, UnavailableOptionalPackEndsAnUnorderedBatch) {
+  pack_.is_optional = true;
+  start_batch();
+  EXPECT_TRUE(recorder_.scarcity_handler().is_optional);
+  for (GenerationIndex index = 0; index < kGenerationCount; ++index)
+    fetcher_.handle_generation({{}, index}, nullptr);
+  run_tasks();
   EXPECT_TRUE(is_complete_);
-  EXPECT_EQ(frame_counts_, std::vector(kFrameCount, 1));
-  EXPECT_EQ(recorder_.indexes.size(), (kFrameCount * kFrameBytes / kGenerationBytes) + 1);
-  EXPECT_NEAR(recorder_.indexes.at(initial_count), 400, 2);
-  EXPECT_NEAR(recorder_.indexes.at(initial_count + 70), 528, 4);
-  EXPECT_NEAR(recorder_.indexes.at(later_count), 200, 2);
+  EXPECT_TRUE(fetcher_.is_unavailable(pack_));
+  EXPECT_EQ(frame_counts_, std::vector(kFrameCount, 0));
+}
+
+TEST_F(FrameFetcherTest, ScarcityAfterTheBatchRequestsNothing) {
+  start_batch();
+  answer_requests(SIZE_MAX);
+  expect_complete_batch();
+  EXPECT_TRUE(recorder_.scarcity_handler().generations.is_empty());
 }
 
 TEST_F(FrameFetcherTest, BatchAnnouncesEachOfItsRequestsAtItsStart) {

@@ -31,6 +31,7 @@ class PreloadOutput final : public FileOutput {
     tasks_.cancel_tasks(now, [this, manifest = std::move(manifest),
                               sequence_number = listener.get_sequence_number()](TimePoint /*now*/) {
       is_reading_ = true;
+      queued_write_count_ = 0;
       sequence_number_ = sequence_number;
       overrides_stored_record_ = listener_->overrides_stored_record();
       fetcher_.emplace(tasks_, *listener_);
@@ -50,9 +51,14 @@ class PreloadOutput final : public FileOutput {
       deliver(now);
       return;
     }
+    ++queued_write_count_;
     tasks_.run_task(
         static_cast<DiskQueue>(key.index % kFileOutputQueueCount),
-        [=, this] { return store_->save_generation(key, generation->get_bytes()); }, deliver);
+        [=, this] { return store_->save_generation(key, generation->get_bytes()); },
+        [this, deliver](TimePoint time) {
+          --queued_write_count_;
+          deliver(time);
+        });
     if (now >= next_sync_time_) start_sync();
   }
 
@@ -67,6 +73,9 @@ class PreloadOutput final : public FileOutput {
     tasks_.cancel_tasks(now);
   }
 
+  [[nodiscard]] bool is_backlogged() const override {
+    return is_reading_ && queued_write_count_ >= listener_->get_window_size();
+  }
   [[nodiscard]] bool has_pending_work() const override { return tasks_.has_tasks(); }
 
   [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
@@ -324,6 +333,7 @@ class PreloadOutput final : public FileOutput {
   FetchProgress progress_;
   std::atomic<uint64_t> found_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
+  size_t queued_write_count_ = 0;
   bool is_reading_ = false;
   bool has_store_ = false;
 

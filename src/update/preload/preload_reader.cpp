@@ -191,8 +191,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
     return preloads_->has_generation(key);
   }
 
-  void watch_availability(const ContentId& content_id, const AvailabilityHandler& handler) override {
-    if (!preloads_->has_earlier_content(content_id)) listener_->watch_availability(content_id, handler);
+  void watch_scarcity(const ContentId& content_id, const ScarcityHandler& handler) override {
+    if (!preloads_->has_earlier_content(content_id)) listener_->watch_scarcity(content_id, handler);
   }
 
   [[nodiscard]] size_t get_window_size() const override { return listener_->get_window_size(); }

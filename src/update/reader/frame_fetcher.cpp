@@ -9,11 +9,15 @@
 namespace rankcast {
 namespace {
 
-/// Limits the generations that a batch requests before a router can have said what it has.
-constexpr size_t kMaxInitialSlotCount = 64;
-
 /// Beyond this count, a generation that two distant frames share is fetched twice.
 constexpr size_t kMaxIdleSlotCount = 48;
+
+/// In the order of the fetch, each run of generations ends inside a frame. The slots of this many of the
+/// largest frames may wait beyond the window (journal/unordered-frames.md).
+constexpr size_t kMaxIncompleteFrameCount = 8;
+
+/// Enough to keep the threads busy while the paused fetch resumes.
+constexpr size_t kMaxQueuedFrameCount = 4 * kFileOutputQueueCount;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&
@@ -46,7 +50,9 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
   requests_ = std::move(requests);
   handle_frame_ = std::move(handle_frame);
   completion_ = std::move(completion);
-  started_count_ = 0;
+  unstarted_count_ = requests_.size();
+  unordered_frames_.clear();
+  max_unordered_frame_slots_ = 0;
   start_order_.resize(requests_.size());
   std::iota(start_order_.begin(), start_order_.end(), 0);
   later_use_counts_.clear();
@@ -56,8 +62,8 @@ void FrameFetcher::fetch_frames(std::vector<FrameRequest> requests, FrameHandler
     ++later_use_counts_[keys.back()];
   }
   announce_requests();
-  watch_availability();
-  start_frames(kMaxInitialSlotCount);
+  watch_scarcity();
+  start_frames();
 }
 
 void FrameFetcher::prefetch_range(const Pack& pack, ByteRange range) {
@@ -79,33 +85,59 @@ void FrameFetcher::announce_requests() {
     listener_->announce_requests(content_id, indexes.size());
 }
 
-void FrameFetcher::watch_availability() {
+void FrameFetcher::watch_scarcity() {
   std::map<ContentId, uint64_t> content_bytes;
   for (const auto& [pack, range] : requests_) content_bytes[pack->content->content_id] += range.size_bytes;
-  const auto [content_id, size_bytes] =
-      *std::ranges::max_element(content_bytes, {}, [](const auto& entry) { return entry.second; });
-  availability_ = std::make_shared<Availability>(Availability{content_id});
-  if (size_bytes < uint64_t{Consumer::kMinUnorderedRange} * kGenerationBytes) return;
-  listener_->watch_availability(content_id, [availability = availability_](const GenerationSet& generations) {
-    availability->generations = generations;
+  batch_token_ = std::make_shared<FrameFetcher*>(this);
+  for (const auto& [content_id, size_bytes] : content_bytes) {
+    if (size_bytes < uint64_t{Consumer::kMinUnorderedRange} * kGenerationBytes) continue;
+    listener_->watch_scarcity(content_id, [token = std::weak_ptr(batch_token_), id = content_id] {
+      const auto fetcher = token.lock();
+      return fetcher ? (*fetcher)->take_unstarted_frames(id) : UnorderedRequest{};
+    });
+  }
+}
+
+// A frame stays in `start_order_` if all of its generations are requested or present.
+UnorderedRequest FrameFetcher::take_unstarted_frames(const ContentId& content_id) {
+  UnorderedRequest request;
+  std::vector<UnorderedFrames::Use> uses;
+  std::erase_if(start_order_, [&](size_t request_index) {
+    const Pack& pack = *requests_[request_index].pack;
+    if (pack.content->content_id != content_id) return false;
+    std::vector<GenerationKey> keys = list_generations(request_index);
+    max_unordered_frame_slots_ = std::max(max_unordered_frame_slots_, keys.size());
+    std::erase_if(keys, [this](const GenerationKey& key) { return slots_.contains(key); });
+    for (const GenerationKey& key : keys) uses.push_back({key.index, static_cast<uint32_t>(request_index)});
+    request.is_optional |= pack.is_optional;
+    return !keys.empty();
   });
+  request.generations =
+      unordered_frames_.try_emplace(content_id, std::move(uses)).first->second.list_generations();
+  return request;
 }
 
-bool FrameFetcher::is_available(size_t request_index) const {
-  const auto& [pack, range] = requests_[request_index];
-  const GenerationKey key{pack->content->content_id, get_generation_range(range).end - 1};
-  const bool shares_generation = request_index == start_order_[started_count_] && slots_.contains(key);
-  return shares_generation ||
-         (key.content_id == availability_->content_id && availability_->generations.contains(key.index));
+void FrameFetcher::handle_unordered_generation(const GenerationKey& key,
+                                               std::shared_ptr<const Generation> generation) {
+  slots_[key].generation = std::move(generation);
+  add_idle_slot(key);
+  for (const size_t request_index : unordered_frames_.at(key.content_id).take_complete_frames(key.index))
+    start_frame(request_index);
 }
 
-// Without such a frame, the batch continues behind the last one, as the other readers of the router do.
-void FrameFetcher::skip_to_available_frame() {
-  if (availability_->generations.is_empty()) return;
-  const std::span unstarted = std::span(start_order_).subspan(started_count_);
-  const auto frame = std::ranges::find_if(unstarted, std::bind_front(&FrameFetcher::is_available, this));
-  if (frame == unstarted.end()) availability_->generations = {};
-  std::ranges::rotate(unstarted, frame);
+void FrameFetcher::add_idle_slot(const GenerationKey& key) {
+  slots_.at(key).idle_position = idle_keys_.insert(idle_keys_.end(), key);
+  const size_t max_count =
+      unordered_frames_.empty()
+          ? kMaxIdleSlotCount
+          : listener_->get_window_size() + std::min(kMaxIncompleteFrameCount * max_unordered_frame_slots_,
+                                                    kMaxFrameBytes / kGenerationBytes);
+  for (; idle_keys_.size() > max_count; idle_keys_.pop_front()) slots_.erase(idle_keys_.front());
+}
+
+bool FrameFetcher::is_backlogged() const {
+  return !unordered_frames_.empty() &&
+         std::reduce(queued_frame_counts_.begin(), queued_frame_counts_.end()) >= kMaxQueuedFrameCount;
 }
 
 std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) const {
@@ -118,24 +150,26 @@ std::vector<GenerationKey> FrameFetcher::list_generations(size_t request_index) 
 }
 
 // A frame keeps its slots until its handler has returned, so a slow disk slows the download.
-void FrameFetcher::start_frames(size_t max_slot_count) {
-  max_slot_count = std::min(max_slot_count, listener_->get_window_size());
-  while (started_count_ < requests_.size()) {
-    skip_to_available_frame();
-    const size_t slot_count = slots_.size() - idle_slot_count_ +
-                              (requests_[start_order_[started_count_]].range.size_bytes / kGenerationBytes);
+void FrameFetcher::start_frames() {
+  const size_t max_slot_count = listener_->get_window_size();
+  while (!start_order_.empty()) {
+    const size_t request_index = start_order_.front();
+    const size_t slot_count =
+        slots_.size() - idle_keys_.size() + (requests_[request_index].range.size_bytes / kGenerationBytes);
     if (slot_count >= max_slot_count && !missing_counts_.empty()) return;
-    start_frame(start_order_[started_count_++]);
+    start_order_.pop_front();
+    start_frame(request_index);
   }
 }
 
 void FrameFetcher::start_frame(size_t request_index) {
+  --unstarted_count_;
   size_t& missing_count = missing_counts_[request_index];
   const std::vector<GenerationKey> keys = list_generations(request_index);
   for (const GenerationKey& key : keys) {
     const auto [entry, is_new] = slots_.try_emplace(key);
     Slot& slot = entry->second;
-    if (slot.user_count++ == 0 && !is_new) --idle_slot_count_;
+    if (slot.user_count++ == 0 && !is_new) idle_keys_.erase(slot.idle_position);
     const Pack& pack = *requests_[request_index].pack;
     const bool needs_retry = slot.generation && slot.generation->get_size() == 0 && !pack.is_optional;
     if (needs_retry) slot.generation = nullptr;
@@ -155,9 +189,16 @@ void FrameFetcher::start_frame(size_t request_index) {
 }
 
 void FrameFetcher::handle_generation(const GenerationKey& key, std::shared_ptr<const Generation> generation) {
+  if (!generation) {
+    unavailable_contents_.insert(key.content_id);
+    generation = Generation::allocate(0);
+  }
+  if (!slots_.contains(key)) {
+    handle_unordered_generation(key, std::move(generation));
+    return;
+  }
   Slot& slot = slots_.at(key);
-  if (!generation) unavailable_contents_.insert(key.content_id);
-  slot.generation = generation ? std::move(generation) : Generation::allocate(0);
+  slot.generation = std::move(generation);
   for (const size_t request_index : std::exchange(slot.waiting_requests, {})) {
     if (--missing_counts_.at(request_index) == 0) process_frame(request_index);
   }
@@ -193,15 +234,16 @@ void FrameFetcher::finish_frame(TimePoint now, size_t request_index) {
     if (--slots_.at(key).user_count > 0) continue;
     const auto use_count = later_use_counts_.find(key);
     const bool has_later_use = use_count != later_use_counts_.end() && use_count->second > 0;
-    if (has_later_use && idle_slot_count_ < kMaxIdleSlotCount) {
-      ++idle_slot_count_;
+    if (has_later_use) {
+      add_idle_slot(key);
     } else {
       slots_.erase(key);
     }
   }
   start_frames();
-  if (!missing_counts_.empty()) return;
+  if (!missing_counts_.empty() || unstarted_count_ > 0) return;
   handle_frame_ = {};
+  batch_token_.reset();
   std::exchange(completion_, {})(now);
 }
 

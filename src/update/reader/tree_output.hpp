@@ -24,6 +24,7 @@ class TreeOutput : public FetchOutput {
                          std::shared_ptr<const Generation> generation) final;
   void commit_content(TimePoint now) final;
   void discard_content(TimePoint now) final;
+  [[nodiscard]] bool is_backlogged() const final { return is_reading_ && fetcher_->is_backlogged(); }
   [[nodiscard]] bool has_pending_work() const final { return tasks_.has_tasks(); }
 
  protected:
