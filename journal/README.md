@@ -55,6 +55,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Which generation a console requests next, and from whom](request-order.md)
 - [Frames that arrive in any order](unordered-frames.md)
+- [Crowds behind small caches, with ordered service](scarce-crowds.md)
 - [Answer policy, and where coding gains](answer-policy.md)
 - [How far a partial subspace travels](partial-rank.md)
 - [Which parent a router asks for a generation](parent-affinity.md)

@@ -33,3 +33,12 @@ Simulated with `bench/links/sweep_scarcity.py --format tree`, seeds 1 and 2. The
 | Two routers that cache a third of three releases | 1.45, 2.58 | 1.16, 1.19 | 1.21 |
 | One such router, with a full uplink | 1.24, 1.63 | 1.15, 1.17 | 1.36 |
 | The same with a faster uplink and an idle port | 2.03, 1.86 | 1.53, 1.43 | 1.52 |
+
+On real processes, `bench/updates/measure_thin_uplinks.py` updates three consoles with a delta of 160 MB, through three uplinks of 25 Mbit/s. Old and new ran alternately, on three cores of a busy machine.
+No generation was fetched twice, and the peak memory was 52 to 90 MiB before and 55 to 78 MiB after.
+
+| Console | Limit | Before | Now |
+|---|---|---|---|
+| 200 Mbit/s | 17.8 s | 35.4, 34.8, 38.0 s | 22.1, 21.2, 23.6 s |
+| 60 Mbit/s | 22.2 s | 37.9, 35.9, 34.2 s | 28.0, 24.9, 27.9 s |
+| 40 Mbit/s | 33.4 s | 41.2, 42.7, 41.0 s | 34.6, 35.5, 35.0 s |
