@@ -9,6 +9,12 @@ namespace {
 /// Linux slews a clock by at most 10%. Two clocks can differ by twice that.
 constexpr double kMaxClockRateError = 0.25;
 
+/// A local clock that has stopped gives negative round-trip times, which wrap around.
+constexpr Duration kMaxRoundTripTime = 10s;
+
+/// After a jump, the backlog still echoes timestamps from before it.
+constexpr Duration kSettlingTime = 500ms;
+
 // The lowest delays of two noisy directions occur in different packets. Drift must exceed that effect, which
 // is at most the range of the steadier direction.
 constexpr double kMinDriftSeconds = 0.001;
@@ -28,6 +34,12 @@ void SenderClock::DelayHistory::add_delay(TimePoint now, double delay_s, double 
 void SenderClock::add_round_trip(TimePoint now, Duration send_time, Duration rtt) {
   const TimePoint converted_time = convert_time(now);
   const double delay_s = to_seconds(converted_time.time_since_epoch() - send_time);
+  if (rtt > kMaxRoundTripTime || has_clock_jumped(now, delay_s, to_seconds(rtt) - delay_s)) {
+    clear_history();
+    settling_end_time_ = now + kSettlingTime;
+  }
+  sample_time_ = now;
+  if (now < settling_end_time_) return;
   const double weight = sample_count_ == 0 ? 0 : 1 / std::min(sample_count_, kChangeHistorySamples);
   ++sample_count_;
   downlink_.add_delay(now, delay_s, weight);
@@ -48,6 +60,19 @@ void SenderClock::add_round_trip(TimePoint now, Duration send_time, Duration rtt
     correction_time_ = now;
     min_converted_time_ = converted_time;
   }
+  clear_history();
+}
+
+// Only the clocks move the two delays in opposite directions, and their drift does so gradually.
+bool SenderClock::has_clock_jumped(TimePoint now, double downlink_delay_s, double uplink_delay_s) const {
+  const double downlink_change_s = downlink_delay_s - downlink_.last_s;
+  const double uplink_change_s = uplink_delay_s - uplink_.last_s;
+  return sample_count_ > 0 && downlink_change_s * uplink_change_s < 0 &&
+         std::min(std::abs(downlink_change_s), std::abs(uplink_change_s)) >
+             kMinDriftSeconds + noise_s_ + (kMaxClockRateError * to_seconds(now - sample_time_));
+}
+
+void SenderClock::clear_history() {
   downlink_ = uplink_ = {};
   min_rtt_s_ = INFINITY;
   sample_count_ = noise_s_ = 0;

@@ -29,7 +29,13 @@ class SenderClock {
     void add_delay(TimePoint now, double delay_s, double weight);
   };
 
-  // Since the last correction.
+  [[nodiscard]] bool has_clock_jumped(TimePoint now, double downlink_delay_s, double uplink_delay_s) const;
+  void clear_history();
+
+  TimePoint sample_time_;
+  TimePoint settling_end_time_ = TimePoint::min();  ///< Earlier samples are ignored.
+
+  // Since the last correction or jump.
   DelayHistory downlink_;
   DelayHistory uplink_;
   double min_rtt_s_ = INFINITY;

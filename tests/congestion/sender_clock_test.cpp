@@ -56,6 +56,28 @@ TEST_F(SenderClockTest, JumpOfAClockLeavesTheRate) {
   }
 }
 
+TEST_F(SenderClockTest, ShortJumpIsNoRateError) {
+  for (const Duration jump : {30ms, 300ms, -30ms, -300ms}) {
+    add_round_trips(200);
+    sender_time_ += jump;
+    for (int index = 0; index < 50; ++index) {
+      add_round_trip();
+      ASSERT_EQ(clock_.convert_time(now_ + 1s), now_ + 1s);
+    }
+  }
+}
+
+TEST_F(SenderClockTest, WrappedRoundTripTimeDoesNotHideALaterDrift) {
+  add_round_trips(50);
+  add_round_trip(-300ms, 67s);
+  sender_time_ += 300ms;
+  add_round_trips(50);
+  EXPECT_EQ(get_converted_rate(), 1);
+  sender_rate_ = 0.99;
+  add_round_trips(100);
+  EXPECT_NEAR(get_converted_rate(), 0.99, 0.0005);
+}
+
 TEST_F(SenderClockTest, ConvertedTimeNeverDecreases) {
   sender_rate_ = 0.9;
   for (int index = 0; index < 100; ++index) {
