@@ -52,6 +52,7 @@ RemoteLoad LoadMeter::get_remote_load() const {
   RemoteLoad total;
   for (const RemoteLoad& load : remote_loads_) {
     total.client_count += load.client_count;
+    total.active_count += load.active_count;
     total.egress_bps += load.egress_bps;
   }
   return total;

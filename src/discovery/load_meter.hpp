@@ -18,6 +18,7 @@ struct WorkerLoad {
 /// The clients for which other routers have a longer prefix.
 struct RemoteLoad {
   size_t client_count = 0;
+  size_t active_count = 0;  ///< The clients that receive data.
   double egress_bps = 0;
 };
 

@@ -21,6 +21,10 @@ constexpr int kOfferCountPerBacklogTime = 100;
 /// A router with room learns this late that a client has become remote, as after a region's restart.
 constexpr Duration kIdleOfferInterval = 4s;
 
+/// A client without a slice for this long waits for a release or for its turn, so it needs no part of the
+/// limit.
+constexpr Duration kClientIdleTime = 1s;
+
 /// A datagram with the headers of IPv6 and UDP.
 constexpr size_t kMaxIpPacketBytes = kMaxDatagramBytes + 48;
 
@@ -47,7 +51,7 @@ OverflowService::OverflowService(FaceTable& faces, RouterDiscovery& router)
 void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kClient) return;
-  Client& client = clients_[face_id] = {.sent_bytes = count_sent_ip_bytes(face)};
+  Client& client = clients_[face_id] = {.sent_bytes = count_sent_ip_bytes(face), .data_time = now};
   const Overload overload = router_->load_meter.get_overload();
   // The client cannot judge an offer before it has measured its link.
   std::ignore = make_offer(now, {}, Overload::kNone, face_id, client);
@@ -75,6 +79,10 @@ TimePoint OverflowService::poll(TimePoint now) {
     const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
     const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
     if (client.is_remote) {
+      const uint64_t slice_count = faces_->get_answer_counts(face_id).sent_slice_count;
+      if (std::exchange(client.slice_count, slice_count) != slice_count) client.data_time = now;
+      client.is_active = now < client.data_time + kClientIdleTime;
+      remote_load.active_count += client.is_active ? 1 : 0;
       remote_bytes_ += sent_bytes;
       remote_load.egress_bps += CHAR_BIT * static_cast<double>(sent_bytes) / interval_s;
       ++remote_load.client_count;
@@ -127,7 +135,9 @@ void OverflowService::send_notice(FaceId face_id, Client& client, Overload overl
   LoadNotice notice{.overload = overload};
   if (const std::optional<double>& limit_bps = router_->options.overflow_limit_bps;
       limit_bps && client.is_remote) {
-    const size_t client_count = std::max<size_t>(router_->load_meter.get_remote_load().client_count, 1);
+    // All idle clients can start at once, so each has the part that it would then get.
+    const RemoteLoad load = router_->load_meter.get_remote_load();
+    const size_t client_count = std::max<size_t>(client.is_active ? load.active_count : load.client_count, 1);
     const double rate_pps = *limit_bps / CHAR_BIT / kMaxIpPacketBytes / static_cast<double>(client_count);
     const bool is_unchanged =
         client.notice.rate_limit_pps && is_within_load_tolerance(*client.notice.rate_limit_pps, rate_pps);

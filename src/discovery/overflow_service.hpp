@@ -22,7 +22,10 @@ class OverflowService final : private FaceListener {
     TimePoint offer_time;      ///< Of the next draw.
     TimePoint trial_end_time;  ///< A client that leaves before has followed an offer.
     uint64_t sent_bytes = 0;   ///< IP bytes, at the last update.
+    uint64_t slice_count = 0;  ///< Sent, at the last update.
+    TimePoint data_time;       ///< Of the last update that followed a slice, or the start of the session.
     bool is_remote = false;
+    bool is_active = true;
   };
 
   void handle_face_up(TimePoint now, FaceId face_id) override;

@@ -57,6 +57,17 @@ def test_consoles_move_to_another_region_within_its_overflow_limit(network):
     assert measure_remote_bps(remote, 4) < 22e6
 
 
+def test_idle_remote_consoles_take_no_part_of_the_overflow_limit(network):
+    """With one share in 16, the fetch would need 33 s."""
+    _, remote = start_regions(network, "--overflow-limit", "8Mbit/s")
+    path = f"{remote.address},pinned"
+    content, embargoed = network.publish_content(2_000_000), network.create_content(1000)
+    network.start_publish(embargoed, "--embargo").wait_for_exit()
+    idle_fetches = [network.start_fetch(embargoed, [path], "--wait") for _ in range(15)]
+    wait_until(lambda: all("waiting" in fetch.read_stderr() for fetch in idle_fetches), "waiting consoles")
+    network.fetch_content(content, [path], "--deadline", 25)
+
+
 def test_router_with_an_overflow_limit_of_zero_is_not_offered(network):
     home, remote = start_regions(network, "--overflow-limit", "0bit/s")
     start_crowd(network, home)
