@@ -11,11 +11,11 @@ from harness.ports import find_free_address
 SIZE_BYTES = 4 << 20
 
 
-def start_public_router(network, client_prefix, *arguments):
+def start_public_router(network, client_prefix, *arguments, **options):
     """Its neighbors see another address than the public one, so they send a challenge."""
     port = find_free_address().rpartition(":")[2]
     router = network.start_router("--public-address", f"127.0.0.2:{port}", "--client-prefix", client_prefix,
-                                  *arguments, listen=f"0.0.0.0:{port}")
+                                  *arguments, listen=f"0.0.0.0:{port}", **options)
     router.address = f"127.0.0.2:{port}"
     return router
 
