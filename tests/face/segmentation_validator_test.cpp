@@ -18,13 +18,14 @@ class SegmentationValidatorTest : public testing::Test {
       next_number_ += count;
       LossReportFrame report{.run_lengths = {count}};
       if (is_segmented && drops_segments) report.run_lengths = {0, count};
-      validator_.handle_loss_report(report, next_number_);
+      validator_.handle_loss_report(report, next_number_, has_long_bursts_);
     }
     return segmented_count;
   }
 
   SegmentationValidator validator_;
   uint64_t next_number_ = 0;
+  bool has_long_bursts_ = false;
 };
 
 TEST_F(SegmentationValidatorTest, PathThatDropsSegmentedMessagesLosesOnlyProbes) {
@@ -35,6 +36,19 @@ TEST_F(SegmentationValidatorTest, OffloadResumesSoonAfterALossBurst) {
   send_packets(20, true);
   ASSERT_FALSE(validator_.is_validated());
   EXPECT_GE(send_packets(1000, false), 970);
+}
+
+TEST_F(SegmentationValidatorTest, LongBurstsDoNotDelayTheFallbackOfANewFace) {
+  has_long_bursts_ = true;
+  send_packets(20, true);
+  EXPECT_FALSE(validator_.is_validated());
+}
+
+TEST_F(SegmentationValidatorTest, LossOfALongBurstAfterADeliveredOneKeepsOffload) {
+  has_long_bursts_ = true;
+  send_packets(10, false);
+  send_packets(200, true);
+  EXPECT_TRUE(validator_.is_validated());
 }
 
 TEST_F(SegmentationValidatorTest, SinglePacketsValidateNothing) {

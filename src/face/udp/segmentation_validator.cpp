@@ -9,6 +9,9 @@ constexpr uint64_t kMaxConsecutiveLosses = 16;
 // A full queue drops whole bursts, which BurstScaler lengthens. False alarms would saturate the sender.
 constexpr uint64_t kMaxLongBurstLosses = 256;
 
+// Fewer consecutive arrivals can be the single packets that follow a timeout.
+constexpr uint32_t kMinBurstPackets = 8;
+
 constexpr uint64_t kFirstPairDistance = 16;
 constexpr size_t kPairPackets = 2;
 
@@ -28,12 +31,14 @@ bool SegmentationValidator::begin_run(uint64_t sequence_number, size_t count) {
 
 void SegmentationValidator::handle_loss_report(const LossReportFrame& report, uint64_t next_sequence_number,
                                                bool has_long_bursts) {
-  const uint64_t max_loss_count = has_long_bursts ? kMaxLongBurstLosses : kMaxConsecutiveLosses;
   for (size_t index = 0; index < report.run_lengths.size(); ++index) {
     const uint32_t count = report.run_lengths[index];
     if (count == 0) continue;
     const bool is_lost = index % 2 == 1;
     reported_count_ += count;
+    has_delivered_burst_ = has_delivered_burst_ || (is_validated_ && !is_lost && count >= kMinBurstPackets);
+    const uint64_t max_loss_count =
+        has_long_bursts && has_delivered_burst_ ? kMaxLongBurstLosses : kMaxConsecutiveLosses;
     consecutive_loss_count_ = is_lost ? consecutive_loss_count_ + count : 0;
     if (pending_probe_number_ < reported_count_) {
       is_validated_ = !is_lost;

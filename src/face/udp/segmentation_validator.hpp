@@ -23,6 +23,7 @@ class SegmentationValidator {
 
  private:
   bool is_validated_ = true;
+  bool has_delivered_burst_ = false;
   uint64_t reported_count_ = 0;
   uint64_t consecutive_loss_count_ = 0;
   uint64_t first_single_number_ = 0;
