@@ -37,10 +37,10 @@ std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
 /// make them fewer than the missing bytes of the output, so such an output announces its generations.
 uint64_t estimate_remaining_download(const FetchProgress& progress, std::optional<size_t> announced_count,
                                      size_t requested_count) {
-  if (progress.verified_bytes <= progress.resumed_bytes || progress.size_bytes <= progress.verified_bytes)
-    return 0;
+  if (progress.size_bytes <= progress.verified_bytes) return 0;
   const uint64_t missing_bytes = *progress.size_bytes - progress.verified_bytes;
-  if (!announced_count) return missing_bytes;
+  if (!announced_count) return progress.verified_bytes > progress.resumed_bytes ? missing_bytes : 0;
+  // The first rounds of a chain of deltas verify no byte of the output.
   return std::min(missing_bytes, uint64_t{*announced_count + requested_count} * kGenerationBytes);
 }
 

@@ -1,4 +1,4 @@
-// How long a fetch honors a router's request to wait for its turn.
+// What a fetch declares, and how long it honors a router's request to wait for its turn.
 #include "tests/client/fetch_fixture.hpp"
 #include "wire/packet_header.hpp"
 
@@ -15,9 +15,12 @@ class WaitAnnouncer final : private FaceListener {
     faces_->add_listener(*this);
   }
 
+  ServiceDemand demand;  ///< The latest one.
+
  private:
-  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan /*message*/) override {
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override {
     if (channel != MessageChannel::kService) return;
+    demand = std::get<ServiceDemand>(parse_service_message(message).value());
     const ServiceStatus status{now < end_time_ ? ServiceState::kWaiting : ServiceState::kServed, start_delay_,
                                2 * start_delay_};
     faces_->send_message(face_id, channel, encode_service_message(status));
@@ -26,6 +29,33 @@ class WaitAnnouncer final : private FaceListener {
   FaceTable* faces_;
   Duration start_delay_;
   TimePoint end_time_;
+};
+
+/// Reads `kGenerationCount` generations through a window, as the first round of a large update does.
+class SpoolingOutput final : public FetchOutput {
+ public:
+  static constexpr GenerationIndex kGenerationCount = 60;
+
+  void begin_content(TimePoint /*now*/, std::shared_ptr<const Manifest> manifest,
+                     FetchOutputListener& listener) override {
+    listener_ = &listener;
+    listener.announce_requests(manifest->content_id, kGenerationCount);
+    listener.request_range(0, next_index_);
+  }
+  void handle_generation(TimePoint /*now*/, const GenerationKey& /*key*/,
+                         std::shared_ptr<const Generation> /*generation*/) override {
+    if (next_index_ == kGenerationCount) return;
+    listener_->request_range(next_index_, next_index_ + 1);
+    ++next_index_;
+  }
+  void commit_content(TimePoint /*now*/) override {}
+  [[nodiscard]] std::optional<FetchProgress> get_progress() const override {
+    return FetchProgress{.size_bytes = 1'000'000'000};
+  }
+
+ private:
+  FetchOutputListener* listener_ = nullptr;
+  GenerationIndex next_index_ = 8;
 };
 
 class TurnWaitTest : public FetchFixture {
@@ -48,6 +78,7 @@ class TurnWaitTest : public FetchFixture {
   }
 
   std::optional<WaitAnnouncer> announcer;
+  SpoolingOutput output;
 };
 
 TEST_F(TurnWaitTest, OutlastsTheTimeoutBesideAPathThatDeliversNothing) {
@@ -64,6 +95,14 @@ TEST_F(TurnWaitTest, OutlastsTheTimeoutBesideAnAlternateRouterThatDeliversNothin
   options.paths[0].routers.push_back(alternate.path);
   drop_data_packets(alternate);
   expect_success_after_wait(full_server);
+}
+
+TEST_F(TurnWaitTest, UpdateDeclaresItsAnnouncedGenerationsBeforeItVerifiesAByte) {
+  announcer.emplace(*add_path().origin, 30s, kNoDeadline);
+  start_fetch(&output);
+  network.run_for(5s);
+  EXPECT_EQ(announcer->demand.total_bytes, uint64_t{SpoolingOutput::kGenerationCount} * kGenerationBytes);
+  EXPECT_GT(announcer->demand.remaining_bytes, announcer->demand.total_bytes / 2);
 }
 
 TEST_F(TurnWaitTest, EndsAlthoughEachNewSessionAnnouncesAnotherWait) {
