@@ -17,7 +17,7 @@ struct SimulateArguments {
   std::string payload = "auto";
   std::optional<size_t> thread_count;
   int64_t timer_resolution_us = SimulationOptions{}.timer_resolution / 1us;
-  bool batches_input = false;
+  bool batches_input = true;
 };
 
 size_t choose_thread_count(const Scenario& scenario) {
@@ -80,9 +80,8 @@ void add_simulate_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 10'000))
       ->type_name("MICROSECONDS")
       ->capture_default_str();
-  command.add_flag(
-      "--batch-input", arguments->batches_input,
-      "Nodes read their packets in batches, as processes do; it is faster, and changes the trace");
+  command.add_flag("--batch-input,!--no-batch-input", arguments->batches_input,
+                   "Whether nodes read their packets in batches, as processes do; default: yes");
   command.callback(
       [arguments, &exit_code] { exit_code = convert_to_exit_code(run_simulate_command(*arguments)); });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -19,6 +20,14 @@ struct IpAddress {
   [[nodiscard]] bool is_ipv4() const;
   [[nodiscard]] std::string to_string() const;
   auto operator<=>(const IpAddress&) const = default;
+
+  /// The default would call memcmp() instead of comparing two words.
+  bool operator==(const IpAddress& other) const {
+    using Words = std::array<uint64_t, 2>;
+    const auto words = std::bit_cast<Words>(bytes);
+    const auto other_words = std::bit_cast<Words>(other.bytes);
+    return words[0] == other_words[0] && words[1] == other_words[1];
+  }
 };
 
 /// Returns the address that per-address limits count. One IPv6 subscriber controls a whole /64.

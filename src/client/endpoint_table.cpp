@@ -14,6 +14,12 @@ constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
 
 constexpr ptrdiff_t kMaxReferredEndpoints = 64;
 
+bool has_network_path(const Endpoint& endpoint, const NetworkPath& network_path) {
+  return endpoint.network_path.socket_index == network_path.socket_index &&
+         endpoint.network_path.protocol == network_path.protocol &&
+         endpoint.network_path.remote == network_path.remote;
+}
+
 }  // namespace
 
 EndpointTable::EndpointTable(FaceTable& faces, Consumer& consumer, const PathOptions& options)
@@ -41,6 +47,13 @@ void EndpointTable::add_router(Endpoint endpoint) {
   for (const TransportProtocol protocol : {TransportProtocol::kUdp, TransportProtocol::kTcp}) {
     endpoint.network_path.protocol = protocol;
     endpoints_.push_back(endpoint);
+  }
+}
+
+void EndpointTable::update_open_endpoints() {
+  open_endpoints_.clear();
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.is_open()) open_endpoints_.push_back(&endpoint);
   }
 }
 
@@ -149,6 +162,7 @@ std::vector<SocketAddress> EndpointTable::list_good_routers() const {
 void EndpointTable::set_home(const Endpoint& endpoint) {
   endpoints_.splice(endpoints_.begin(), endpoints_,
                     std::ranges::find(endpoints_, endpoint.network_path, &Endpoint::network_path));
+  update_open_endpoints();
 }
 
 void EndpointTable::set_state(TimePoint now, const Endpoint& endpoint, EndpointState state) {
@@ -164,6 +178,7 @@ void EndpointTable::set_state(TimePoint now, const Endpoint& endpoint, EndpointS
       set_router_state(entry, RouterLoad::kNormal, entry.is_remote);
   }
   entry.state = state;
+  update_open_endpoints();
 }
 
 void EndpointTable::close_endpoints(TimePoint now, const Filter& filter) {
@@ -281,12 +296,15 @@ std::vector<const Endpoint*> EndpointTable::list_endpoints(const Filter& filter)
   return endpoints;
 }
 
+const Endpoint* EndpointTable::find_open_endpoint(const NetworkPath& network_path) const {
+  const auto endpoint = std::ranges::find_if(
+      open_endpoints_, [&](const Endpoint* entry) { return has_network_path(*entry, network_path); });
+  return endpoint == open_endpoints_.end() ? nullptr : *endpoint;
+}
+
 const Endpoint* EndpointTable::find_endpoint(const NetworkPath& network_path) const {
-  const auto endpoint = std::ranges::find_if(endpoints_, [&](const Endpoint& entry) {
-    return entry.network_path.socket_index == network_path.socket_index &&
-           entry.network_path.protocol == network_path.protocol &&
-           entry.network_path.remote == network_path.remote;
-  });
+  const auto endpoint = std::ranges::find_if(
+      endpoints_, [&](const Endpoint& entry) { return has_network_path(entry, network_path); });
   return endpoint == endpoints_.end() ? nullptr : &*endpoint;
 }
 
@@ -297,9 +315,10 @@ const Endpoint* EndpointTable::find_endpoint(EndpointState state) const {
 
 const Endpoint* EndpointTable::find_main_endpoint() const {
   if (endpoints_.empty()) return nullptr;
-  return &*std::ranges::max_element(endpoints_, {}, [this](const Endpoint& endpoint) {
-    const bool is_up = endpoint.is_open() && get_face(endpoint).state == FaceState::kUp;
-    return std::tuple(endpoint.is_open(), is_up, endpoint.face.goodput_pps, endpoint.progress_time);
+  if (!has_faces()) return &*std::ranges::max_element(endpoints_, {}, &Endpoint::progress_time);
+  return *std::ranges::max_element(open_endpoints_, {}, [this](const Endpoint* endpoint) {
+    return std::tuple(get_face(*endpoint).state == FaceState::kUp, endpoint->face.goodput_pps,
+                      endpoint->progress_time);
   });
 }
 
@@ -312,19 +331,15 @@ const FaceInfo& EndpointTable::get_face(const Endpoint& endpoint) const {
   return *faces_->find_face(endpoint.face_id);
 }
 
-bool EndpointTable::has_faces() const { return std::ranges::any_of(endpoints_, &Endpoint::is_open); }
-
 Duration EndpointTable::get_max_rtt() const {
   Duration rtt{};
-  for (const Endpoint& endpoint : endpoints_) {
-    if (endpoint.is_open()) rtt = std::max(rtt, get_face(endpoint).smoothed_rtt);
-  }
+  for (const Endpoint* endpoint : open_endpoints_) rtt = std::max(rtt, get_face(*endpoint).smoothed_rtt);
   return rtt;
 }
 
 double EndpointTable::get_goodput_pps() const {
   double goodput_pps = 0;
-  for (const Endpoint& endpoint : endpoints_) goodput_pps += endpoint.face.goodput_pps;
+  for (const Endpoint* endpoint : open_endpoints_) goodput_pps += endpoint->face.goodput_pps;
   return goodput_pps;
 }
 

@@ -58,7 +58,11 @@ class EndpointTable {
   [[nodiscard]] std::vector<const Endpoint*> list_endpoints(const Filter& filter) const;
   [[nodiscard]] const std::list<Endpoint>& get_endpoints() const { return endpoints_; }
 
+  /// Has the order of get_endpoints(). Work per packet or per poll must not visit the many closed endpoints.
+  [[nodiscard]] const std::vector<const Endpoint*>& get_open_endpoints() const { return open_endpoints_; }
+
   // These return nullptr if no endpoint matches.
+  [[nodiscard]] const Endpoint* find_open_endpoint(const NetworkPath& network_path) const;
   [[nodiscard]] const Endpoint* find_endpoint(const NetworkPath& network_path) const;
   [[nodiscard]] const Endpoint* find_endpoint(EndpointState state) const;
 
@@ -68,7 +72,7 @@ class EndpointTable {
   /// Returns the other endpoint of the same router.
   [[nodiscard]] const Endpoint& get_other_transport(const Endpoint& endpoint) const;
   [[nodiscard]] const FaceInfo& get_face(const Endpoint& endpoint) const;
-  [[nodiscard]] bool has_faces() const;
+  [[nodiscard]] bool has_faces() const { return !open_endpoints_.empty(); }
   [[nodiscard]] Duration get_max_rtt() const;
   [[nodiscard]] double get_goodput_pps() const;
 
@@ -78,6 +82,7 @@ class EndpointTable {
  private:
   Endpoint& get_entry(const Endpoint& endpoint);
   void add_router(Endpoint endpoint);
+  void update_open_endpoints();
 
   /// Adds those of `routers` that are unknown, on the socket of `network_path`, as far as there is room.
   void add_referred_routers(const NetworkPath& network_path, const std::vector<ReferredRouter>& routers);
@@ -93,6 +98,7 @@ class EndpointTable {
   Consumer* consumer_;
   bool is_pinned_;
   std::list<Endpoint> endpoints_;  ///< Has both endpoints of a router or neither.
+  std::vector<const Endpoint*> open_endpoints_;
   TimePoint measurement_time_;
   TimePoint progress_time_ = TimePoint::min();
 };

@@ -353,7 +353,7 @@ void FetchJob::update_idle_state(TimePoint now, bool expects_only_record) {
 TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
   const bool expects_only_record =
-      resolver_->is_waiting() && requested_count_ == 0 && resolver_->has_current_path();
+      requested_count_ == 0 && resolver_->is_waiting() && resolver_->has_current_path();
   update_idle_state(now, expects_only_record);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&
@@ -368,10 +368,11 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
+  const bool can_resolution_change = !resolver_->is_idle(now);
   const TimePoint deadline =
       std::min({path_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
-  if (phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
-  if (paths_->get_service().is_waiting()) last_progress_time_ = now;
+  if (can_resolution_change && phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
+  if (paths_->is_waiting_for_turn()) last_progress_time_ = now;
   // No record can arrive over exhausted paths.
   if (!paths_->are_budgets_exhausted())
     last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);

@@ -55,6 +55,10 @@ bool ServiceClient::is_waiting(FaceId face_id) const {
   return entry != declarations_.end() && entry->second.is_waiting;
 }
 
+bool ServiceClient::has_waiting_face() const {
+  return std::ranges::any_of(declarations_, [](const auto& entry) { return entry.second.is_waiting; });
+}
+
 void ServiceClient::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   if (is_waiting(face_id)) consumer_->invalidate_routes();
   declarations_.erase(face_id);

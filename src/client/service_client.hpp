@@ -30,6 +30,7 @@ class ServiceClient final : private FaceListener {
 
   /// Returns whether the face must get no requests.
   [[nodiscard]] bool is_waiting(FaceId face_id) const;
+  [[nodiscard]] bool has_waiting_face() const;
 
  private:
   struct Declaration {

@@ -237,12 +237,13 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
         (request.state == OutstandingRequest::State::kAnswered && finish_time > max_finish_time);
 
     for (NextHop* target : list_hops(*request.fetch)) {
-      if (target == &source || has_waiting_request(requests, *request.fetch, target)) continue;
+      if (target == &source) continue;
       const std::optional<Duration> start_time =
           estimate_start_after_move(now, request, *target, moving_slices, is_stuck);
       if (!start_time ||
           *start_time + target->get_transfer_time(moving_slices + request.remaining_total) + min_gain >
-              finish_time)
+              finish_time ||
+          has_waiting_request(requests, *request.fetch, target))
         continue;
       moving_slices += request.remaining_total;
       moves.push_back({tag, target});

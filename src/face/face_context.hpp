@@ -30,6 +30,7 @@ struct FaceContext {
 
   void set_liveness(TimePoint now, FaceId face_id, FaceInfo& info, FaceState state) {
     info.state = state;
+    ++face_change_count;
     notify_listeners(&FaceListener::handle_face_liveness, now, face_id, state);
   }
 
@@ -94,7 +95,8 @@ struct FaceContext {
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;
   Redirector redirector;
-  size_t send_queue_count = 0;  ///< Sessions that have used SendQueues.
+  size_t send_queue_count = 0;     ///< Sessions that have used SendQueues.
+  uint64_t face_change_count = 0;  ///< See FaceTable::get_change_count().
   bool has_notified_listeners = false;
   Bytes packet_buffer;  ///< Reused for each Control packet.
 };

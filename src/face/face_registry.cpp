@@ -20,6 +20,7 @@ Face& FaceRegistry::add_face(const FaceInfo& info) {
   Face& face = *faces_.emplace(face_id, std::make_unique<Face>()).first->second;
   face.id = face_id;
   face.info = info;
+  ++context_->face_change_count;
   face.timer = timers_.add_entry(kNoDeadline, &face);
   if (face.info.is_incoming_client()) {
     face.admitted_address = get_quota_address(info.path.remote.ip);
@@ -51,6 +52,7 @@ void FaceRegistry::remove_face(Face& face) {
   timers_.remove_entry(face.timer);
   const FaceId face_id = face.id;
   faces_.erase(face_id);
+  ++context_->face_change_count;
 }
 
 bool FaceRegistry::assign_token(Face& face, SessionToken token) {
@@ -73,6 +75,7 @@ void FaceRegistry::abandon_handshake(TimePoint now, Face& face, HandshakeError e
 
 void FaceRegistry::start_session(TimePoint now, Face& face, const TransportFactory& make_transport) {
   face.info.state = FaceState::kUp;
+  ++context_->face_change_count;
   face.info.handshake_error = HandshakeError::kNone;
   face.session = std::make_unique<Session>(*context_, face.id, face.info, make_transport);
   if (face.receive_rate_limit_pps)
@@ -101,6 +104,7 @@ void FaceRegistry::end_session(TimePoint now, Face& face) {
   const FaceId face_id = face.id;
   const std::unique_ptr<Session> session = std::move(face.session);
   face.info.state = FaceState::kConnecting;
+  ++context_->face_change_count;
   face.info.service = {};
   face.slack = {};
   if (UdpTransport* transport = std::exchange(face.udp_transport, nullptr))

@@ -292,6 +292,7 @@ const FaceInfo* FaceTable::find_face(FaceId face_id) const {
 }
 
 std::vector<FaceId> FaceTable::list_faces() const { return implementation_->registry.list_faces(); }
+uint64_t FaceTable::get_change_count() const { return implementation_->context.face_change_count; }
 const FaceTableOptions& FaceTable::get_options() const { return implementation_->context.options; }
 
 void FaceTable::collect_metrics(MetricList& metrics) const {

@@ -76,6 +76,9 @@ class FaceTable final : public Node {
   /// Returns nullptr if the face does not exist. The pointer is valid until the face is removed.
   [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;
   [[nodiscard]] std::vector<FaceId> list_faces() const;
+
+  /// Rises whenever a face is added or removed, or changes its FaceInfo::state.
+  [[nodiscard]] uint64_t get_change_count() const;
   [[nodiscard]] const FaceTableOptions& get_options() const;
   void collect_metrics(MetricList& metrics) const;
 

@@ -89,6 +89,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   request_ = std::move(request);
   if (!list_root_keys().empty()) request_.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   paths_.clear();
+  idle_end_time_ = TimePoint::min();
   is_running_ = true;
   is_waiting_for_answers_ = false;
   confirmed_rows_.reset();
@@ -110,11 +111,18 @@ void DirectoryClient::continue_listing(const std::string& after_name) {
 
 TimePoint DirectoryClient::poll(TimePoint now) {
   if (!is_running_) return kNoDeadline;
+  if (is_idle(now)) return idle_end_time_;
+  face_change_count_ = faces_->get_change_count();
   update_paths(now);
   if (!is_waiting_for_answers_) wait_start_time_ = now;
   is_waiting_for_answers_ = now < get_answer_deadline();
   const TimePoint deadline = report_result(now);
-  return is_running_ ? std::min(deadline, send_requests(now)) : now;
+  idle_end_time_ = is_running_ ? std::min(deadline, send_requests(now)) : now;
+  return idle_end_time_;
+}
+
+bool DirectoryClient::is_idle(TimePoint now) const {
+  return now < idle_end_time_ && face_change_count_ == faces_->get_change_count() && is_result_settled();
 }
 
 void DirectoryClient::handle_face_up(TimePoint now, FaceId face_id) {
@@ -127,6 +135,7 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
   if (channel != MessageChannel::kDirectory || !is_running_ || !paths_.contains(face_id) ||
       !is_directory_reply(message))
     return;
+  idle_end_time_ = TimePoint::min();
   Path& path = paths_.at(face_id);
   std::optional<DirectoryReply> reply = parse_directory_reply(message);
   if (reply && reply->request_id != path.request_id) return;

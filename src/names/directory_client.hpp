@@ -32,6 +32,10 @@ class DirectoryClient : public FaceListener {
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Returns whether poll() would change nothing: the result is settled, and no reply, change of a face or
+  /// deadline has followed the last poll().
+  [[nodiscard]] bool is_idle(TimePoint now) const;
+
   /// Asks every path again, after another client has replaced the request at the servers.
   void restart_request() {
     if (is_running_) start_request(request_);
@@ -120,6 +124,9 @@ class DirectoryClient : public FaceListener {
   /// cover.
   [[nodiscard]] virtual bool has_outdated_row(std::span<const DirectoryRow> /*rows*/) const { return false; }
 
+  /// Returns whether only a reply, a change of a face or a returned deadline can affect report_result().
+  [[nodiscard]] virtual bool is_result_settled() const { return false; }
+
   /// Runs the handler if there is something to report. Returns the next deadline.
   virtual TimePoint report_result(TimePoint now) = 0;
 
@@ -143,6 +150,8 @@ class DirectoryClient : public FaceListener {
   DirectoryRequest request_;
   std::map<FaceId, Path> paths_;
   bool is_running_ = false;
+  TimePoint idle_end_time_ = TimePoint::min();
+  uint64_t face_change_count_ = 0;             ///< FaceTable::get_change_count() at the last poll().
   TimePoint pathless_deadline_ = kNoDeadline;  ///< Of the wait for a first face, while there is none.
   bool is_waiting_for_answers_ = false;
   TimePoint wait_start_time_;  ///< Of the running wait for answers, or of the last poll().

@@ -48,6 +48,9 @@ class Resolver final : public DirectoryClient {
   /// Fails if `reply` has an earlier record of a channel than another path, or an earlier run, has shown.
   [[nodiscard]] Result<> check_channel_version(const DirectoryReply& reply) const;
   TimePoint report_result(TimePoint now) override;
+  [[nodiscard]] bool is_result_settled() const override {
+    return is_record_confirmed_ && !awaited_content_id_;
+  }
 
   /// Passes a new record of a channel to ResolveOptions::save_channel_record.
   void save_channel_record();

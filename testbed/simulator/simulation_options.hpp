@@ -19,10 +19,7 @@ struct SimulationOptions {
   Duration timer_resolution = 100us;  ///< Nodes wake at multiples of this.
   Duration disk_latency = 50us;       ///< An executor task takes from 1 to 2 times this.
 
-  /// See NetworkOptions. It saves 10 to 20% of the CPU time, and is closer to real processes. It is off
-  /// because the limits of the seeded tests were checked without it. Turn it on for large scenarios. See
-  /// journal/testbed-cost.md.
-  bool batches_input = false;
+  bool batches_input = true;  ///< See NetworkOptions.
   bool has_torn_writes =
       false;                ///< A power loss keeps a random half of the unsynced changes instead of none.
   size_t thread_count = 1;  ///< It does not change the trace.
