@@ -83,19 +83,22 @@ int check_seeds(const CheckArguments& arguments) {
 
   CheckTotals totals;
   std::mutex totals_mutex;
-  ParallelLoop(arguments.thread_count)
-      .run_iterations(arguments.seed_count * arguments.timing_count, [&](size_t index,
-                                                                         size_t /*thread_index*/) {
-        const uint64_t seed = arguments.first_seed + (index / arguments.timing_count);
-        const size_t timing_index = index % arguments.timing_count;
-        const std::string label = timing_index == 0 ? fmt::format("seed {}", seed)
-                                                    : fmt::format("seed {}, timing {}", seed, timing_index);
-        const std::string message = label + " crashed\n";
-        crash_message = message;
-        const SeedResult result = check_scenarios(arguments, seed, timing_index);
-        crash_message = {};
-        const std::scoped_lock lock(totals_mutex);
-        add_seed_result(label, result, totals);
+  std::atomic<size_t> next_index = 0;
+  ParallelLoop(arguments.thread_count, arguments.thread_count)
+      .run_iterations([&](size_t /*iteration_index*/, size_t /*thread_index*/) {
+        for (size_t index = next_index++; index < arguments.seed_count * arguments.timing_count;
+             index = next_index++) {
+          const uint64_t seed = arguments.first_seed + (index / arguments.timing_count);
+          const size_t timing_index = index % arguments.timing_count;
+          const std::string label = timing_index == 0 ? fmt::format("seed {}", seed)
+                                                      : fmt::format("seed {}, timing {}", seed, timing_index);
+          const std::string message = label + " crashed\n";
+          crash_message = message;
+          const SeedResult result = check_scenarios(arguments, seed, timing_index);
+          crash_message = {};
+          const std::scoped_lock lock(totals_mutex);
+          add_seed_result(label, result, totals);
+        }
       });
 
   std::vector<std::vector<std::string>> rows;

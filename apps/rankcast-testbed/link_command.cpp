@@ -5,7 +5,7 @@
 #include "cli/output.hpp"
 #include "runtime/address_resolution.hpp"
 #include "testbed/emulator/link_relay.hpp"
-#include "testbed/emulator/packet_queue.hpp"
+#include "testbed/emulator/port.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -87,7 +87,7 @@ void add_link_command(CLI::App& app, int& exit_code) {
   command.add_flag("--ecn", arguments->has_ecn,
                    "Mark ECN-capable packets where the discipline would drop them");
   command.add_option("--mtu-bytes", arguments->mtu_bytes, "Larger IP packets are dropped")
-      ->check(CLI::Range(size_t{1}, kMaxQueuedDatagramBytes));
+      ->check(CLI::Range(size_t{1}, kMaxLinkDatagramBytes));
   command.add_option("--seed", arguments->seed, "For loss and jitter");
   command.callback([arguments, &exit_code] { exit_code = convert_to_exit_code(run_link(*arguments)); });
 }

@@ -57,7 +57,7 @@ class PacketForwarder {
       if (size_bytes < 0) return;
       if (is_blocked_ || (is_udp_blocked_ && buffer[kIpv4ProtocolOffset] == IPPROTO_UDP)) continue;
       link_.add_packet({.time = get_current_time(),
-                        .datagram = Bytes(buffer.begin(), buffer.begin() + size_bytes),
+                        .datagram = SharedBytes(ByteSpan(buffer).first(static_cast<size_t>(size_bytes))),
                         .ip_size_bytes = static_cast<uint32_t>(size_bytes)});
     }
   }
@@ -67,11 +67,12 @@ class PacketForwarder {
     link_.run_until(now, [this](LinkPacket packet) { in_flight_.push_back(std::move(packet)); });
     for (; !in_flight_.empty() && in_flight_.front().time <= now; in_flight_.pop_front()) {
       const LinkPacket& packet = in_flight_.front();
-      if (write(output_, packet.datagram.data(), packet.datagram.size()) < 0) continue;
+      const ByteSpan bytes = packet.datagram.get_bytes();
+      if (write(output_, bytes.data(), bytes.size()) < 0) continue;
       ++packet_count_;
       if (now - packet.time > kMaxLag) ++late_packet_count_;
       queue_delays_.add_sample(packet.queue_delay);
-      bytes_by_destination_[load_big_endian(&packet.datagram[kIpv4DestinationOffset], sizeof(uint32_t))] +=
+      bytes_by_destination_[load_big_endian(&bytes[kIpv4DestinationOffset], sizeof(uint32_t))] +=
           packet.ip_size_bytes;
     }
     // The link keeps the order of packets, so its events can wait for the next delivery.

@@ -1,5 +1,6 @@
 #include "testbed/emulator/emulated_link.hpp"
 
+#include "base/geometry.hpp"
 #include "testbed/faults/fault_state.hpp"
 #include "testbed/link/hop_plan.hpp"
 
@@ -14,26 +15,35 @@ constexpr double kMaxBytesPerTick = 128'000;
 
 }  // namespace
 
-EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
-                           Timer& timer, PortReceiver downstream_receiver)
-    : context_(&context),
-      parameters_(&link.parameters),
-      make_upstream_port_(std::move(make_upstream_port)),
-      timer_(&timer),
-      downstream_receiver_(std::move(downstream_receiver)),
-      downlink_(link.parameters.downlink, link.downlink_seed, context.packet_pools),
-      uplink_(link.parameters.uplink, link.uplink_seed, context.packet_pools),
-      has_nat_(link.parameters.has_nat) {
-  const DirectionParameters& downlink = link.parameters.downlink;
-  context.reactor.limit_tick(std::min(downlink.get_min_delay() / kMinTicksPerDelay,
-                                      from_seconds(8 * kMaxBytesPerTick / downlink.rate_bps)));
+void limit_tick(Reactor& reactor, const LinkParameters& parameters) {
+  reactor.limit_tick(std::min(parameters.downlink.get_min_delay() / kMinTicksPerDelay,
+                              from_seconds(8 * kMaxBytesPerTick / parameters.downlink.rate_bps)));
 }
 
-void EmulatedLink::open_link() {
-  if (upstream_port_) return;
-  upstream_port_ = make_upstream_port_([this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
-    send_datagram(Direction::kDownlink, now, datagram, ecn);
-  });
+EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, EmulatedLinkOptions options)
+    : context_(&context),
+      options_(std::move(options)),
+      has_nat_(link.parameters.has_nat),
+      is_udp_blocked_(link.parameters.is_udp_blocked),
+      mtu_bytes_{link.parameters.downlink.mtu_bytes, link.parameters.uplink.mtu_bytes},
+      uplink_timer_{.callback = std::bind_front(&EmulatedLink::deliver_uplink, this)},
+      models_{LinkModel(link.parameters.downlink, link.downlink_seed),
+              LinkModel(link.parameters.uplink, link.uplink_seed)} {
+  if (!options_.forward_packet)
+    options_.forward_packet = std::bind_front(&EmulatedLink::receive_packet, this);
+  limit_tick(context.reactor, link.parameters);
+  if (context.time_zero != kNoDeadline) start_measurement();
+}
+
+void EmulatedLink::attach_downstream_end(ArrivalQueue& arrivals, Timer& timer, uint64_t tag) {
+  downlink_arrivals_ = &arrivals;
+  downlink_timer_ = &timer;
+  downlink_tag_ = tag;
+}
+
+void EmulatedLink::close_link() {
+  is_closed_ = true;
+  upstream_port_.reset();
 }
 
 void EmulatedLink::set_meter(ClientMeter& meter, size_t interface_index) {
@@ -41,125 +51,138 @@ void EmulatedLink::set_meter(ClientMeter& meter, size_t interface_index) {
   interface_index_ = interface_index;
 }
 
-void EmulatedLink::send_uplink(TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
+void EmulatedLink::send_uplink(TimePoint now, const SharedBytes& bytes, size_t datagram_bytes,
+                               EcnCodepoint ecn) {
   nat_expiry_time_ = now + kNatTimeout;
-  if (meter_ != nullptr)
+  const size_t size_bytes = bytes.get_bytes().size();
+  for (size_t offset = 0; meter_ != nullptr && offset < size_bytes; offset += datagram_bytes) {
     meter_->count_sent_packet(context_->get_time_s(now), interface_index_,
-                              datagram.size() + kIpOverheadBytes);
-  send_datagram(Direction::kUplink, now, datagram, ecn);
-}
-
-void EmulatedLink::send_datagram(Direction direction, TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
-  ++context_->reactor.get_counters().packet_count;
-  if (datagram.size() > kMaxQueuedDatagramBytes) return;
-  if (parameters_->is_udp_blocked && !is_tcp_segment(datagram)) return;
-  TimePoint& send_time = last_send_times_[static_cast<size_t>(direction)];
-  send_time = std::max(send_time, now);
-  if (!forward_packet_) {
-    const Transmission transmission = get_line(direction).send_datagram(send_time, datagram, ecn);
-    if (transmission.drop == LinkDrop::kNone)
-      schedule_arrival(direction, transmission.arrival_time, transmission.queue_delay);
-    return;
+                              std::min(datagram_bytes, size_bytes - offset) + kIpOverheadBytes);
   }
-  const auto ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes);
-  if (get_model(direction).admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
-  forward_packet_({.time = send_time,
-                   .datagram = context_->packet_pools.datagrams.copy_datagram(datagram),
-                   .ip_size_bytes = ip_size_bytes,
-                   .flow_id = get_directed_index(link_index_, direction),
-                   .ecn = ecn});
+  send_datagrams(Direction::kUplink, now, bytes, datagram_bytes, ecn);
 }
 
-void EmulatedLink::set_route(size_t link_index, QueuedLink::PacketReceiver forward_packet) {
-  link_index_ = link_index;
-  forward_packet_ = std::move(forward_packet);
+void EmulatedLink::send_downlink(TimePoint now, const ReceivedMessage& message) {
+  last_upstream_time_ = now;
+  has_carried_slice_ |= message.datagram_bytes >= kSliceBytes;
+  send_datagrams(Direction::kDownlink, now, SharedBytes(message.bytes), message.datagram_bytes,
+                 message.path.ecn);
 }
 
-void EmulatedLink::receive_routed_packet(LinkPacket&& packet) {
+void EmulatedLink::send_datagrams(Direction direction, TimePoint now, const SharedBytes& bytes,
+                                  size_t datagram_bytes, EcnCodepoint ecn) {
+  const auto index = static_cast<size_t>(direction);
+  last_send_times_[index] = std::max(last_send_times_[index], now);
+  for (size_t offset = 0; offset < bytes.get_bytes().size(); offset += datagram_bytes) {
+    ++context_->reactor.get_counters().packet_count;
+    LinkPacket packet{.time = last_send_times_[index],
+                      .datagram = bytes.share_part(offset, datagram_bytes),
+                      .flow_id = get_directed_index(options_.link_index, direction),
+                      .ecn = ecn};
+    const ByteSpan datagram = packet.datagram.get_bytes();
+    if (datagram.size() > kMaxLinkDatagramBytes || (is_udp_blocked_ && !is_tcp_segment(datagram))) continue;
+    packet.ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes);
+    traffic_.bytes_sent[index] += packet.ip_size_bytes;
+    if (!options_.has_hops) {
+      transmit_packet(models_[index], std::move(packet));
+    } else if (models_[index].admit_packet(packet.ip_size_bytes) == LinkDrop::kNone) {
+      options_.forward_packet(std::move(packet));
+    }
+  }
+}
+
+void EmulatedLink::transmit_packet(LinkModel& model, LinkPacket&& packet) {
+  const Transmission transmission = model.transmit_packet(packet.time, packet.ip_size_bytes);
+  if (transmission.drop != LinkDrop::kNone) return;
+  model.damage_datagram(transmission, packet.datagram);
+  packet.time = transmission.arrival_time;
+  packet.queue_delay = transmission.queue_delay;
+  if (transmission.is_duplicated) options_.forward_packet(LinkPacket(packet));
+  options_.forward_packet(std::move(packet));
+}
+
+void EmulatedLink::receive_packet(LinkPacket&& packet) {
   const Direction direction = get_direction(packet.flow_id);
-  if (!get_model(direction).deliver_packet(packet.ip_size_bytes, packet.queue_delay)) return;
-  schedule_arrival(direction, packet.time, packet.queue_delay);
-  get_line(direction).insert_routed_packet(std::move(packet));
+  if (options_.has_hops && !get_model(direction).deliver_packet(packet.ip_size_bytes, packet.queue_delay))
+    return;
+  traffic_.bytes_delivered[static_cast<size_t>(direction)] += packet.ip_size_bytes;
+  if (direction == Direction::kUplink) {
+    context_->reactor.schedule_timer(uplink_timer_, packet.time);
+    uplink_arrivals_.push_packet(std::move(packet));
+  } else if (downlink_arrivals_ != nullptr) {
+    if (meter_ != nullptr) meter_->add_queue_delay(packet.queue_delay);
+    context_->reactor.schedule_timer(*downlink_timer_, packet.time);
+    packet.tag = downlink_tag_;
+    downlink_arrivals_->push_packet(std::move(packet));
+  }
 }
 
-void EmulatedLink::schedule_arrival(Direction direction, TimePoint arrival_time, Duration queue_delay) {
-  if (meter_ != nullptr && direction == Direction::kDownlink) meter_->add_queue_delay(queue_delay);
-  context_->reactor.schedule_timer(*timer_, arrival_time);
-}
-
-void EmulatedLink::set_rate_factor(double rate_factor) {
-  for (const Direction direction : kDirections) get_model(direction).set_rate_factor(rate_factor);
+bool EmulatedLink::accept_downlink_packet(TimePoint now, const LinkPacket& packet) {
+  context_->reactor.get_counters().lags.add_duration(now - packet.time);
+  if (has_nat_ && packet.time > nat_expiry_time_) return false;
+  if (meter_ != nullptr) {
+    meter_->count_received_packet(context_->get_time_s(packet.time), interface_index_,
+                                  packet.datagram.get_bytes().size() + kIpOverheadBytes);
+  }
+  return true;
 }
 
 void EmulatedLink::deliver_uplink(TimePoint now) {
-  uplink_.deliver_packets(now, [&](const QueuedPacket& packet) {
-    context_->reactor.get_counters().lags.add_duration(now - packet.arrival_time);
-    if (upstream_port_) upstream_port_->send_datagram(packet.datagram, packet.ecn);
-  });
+  while (uplink_arrivals_.get_front_time() <= now) {
+    const LinkPacket packet = uplink_arrivals_.pop_packet();
+    context_->reactor.get_counters().lags.add_duration(now - packet.time);
+    if (is_closed_) continue;
+    if (!upstream_port_)
+      upstream_port_ = options_.make_upstream_port(std::bind_front(&EmulatedLink::send_downlink, this));
+    upstream_port_->send_datagram(packet.datagram.get_bytes(), packet.ecn);
+    last_upstream_time_ = now;
+  }
+  context_->reactor.schedule_timer(uplink_timer_, uplink_arrivals_.get_front_time());
+  if (!upstream_port_ || !options_.idle_timeout) return;
+  const TimePoint close_time =
+      last_upstream_time_ + (has_carried_slice_
+                                 ? *options_.idle_timeout
+                                 : options_.initial_idle_timeout.value_or(*options_.idle_timeout));
+  if (now >= close_time) {
+    upstream_port_.reset();
+  } else {
+    context_->reactor.schedule_timer(uplink_timer_, close_time);
+  }
 }
 
-void EmulatedLink::deliver_downlink(TimePoint now, TimePoint end_time) {
-  downlink_.deliver_packets(end_time, [&](const QueuedPacket& packet) {
-    context_->reactor.get_counters().lags.add_duration(now - packet.arrival_time);
-    if (has_nat_ && packet.arrival_time > nat_expiry_time_) return;
-    if (meter_ != nullptr) {
-      meter_->count_received_packet(context_->get_time_s(packet.arrival_time), interface_index_,
-                                    packet.datagram.size() + kIpOverheadBytes);
-    }
-    downstream_receiver_(packet.arrival_time, packet.datagram, packet.ecn);
-  });
-}
-
-void EmulatedLink::schedule_delivery() {
-  context_->reactor.schedule_timer(
-      *timer_, std::min(downlink_.get_next_arrival_time(), uplink_.get_next_arrival_time()));
+void EmulatedLink::set_rate_factor(double rate_factor) {
+  for (LinkModel& model : models_) model.set_rate_factor(rate_factor);
 }
 
 void EmulatedLink::apply_fault(const Fault& fault, Direction direction, bool is_revert) {
   if (fault.action != FaultAction::kNatRebind) {
-    apply_fault_to_model(fault, !is_revert, parameters_->get_direction(direction), get_model(direction));
+    apply_fault_to_model(fault, !is_revert, {.mtu_bytes = mtu_bytes_[static_cast<size_t>(direction)]},
+                         get_model(direction));
   } else if (upstream_port_ && !is_revert) {
     upstream_port_->rebind_address();
   }
 }
 
 void EmulatedLink::start_measurement() {
-  downlink_.get_model().set_time_zero(context_->time_zero);
-  uplink_.get_model().set_time_zero(context_->time_zero);
-  take_traffic();
+  for (LinkModel& model : models_) model.set_time_zero(context_->time_zero);
+  traffic_ = {};
 }
 
-LinkTraffic EmulatedLink::take_traffic() {
-  LinkTraffic traffic;
-  for (const Direction direction : {Direction::kDownlink, Direction::kUplink}) {
-    const auto index = static_cast<size_t>(direction);
-    const LinkCounters& counters = get_model(direction).get_counters();
-    traffic.bytes_sent[index] =
-        counters.bytes_sent - std::exchange(reported_traffic_.bytes_sent[index], counters.bytes_sent);
-    traffic.bytes_delivered[index] =
-        counters.bytes_delivered -
-        std::exchange(reported_traffic_.bytes_delivered[index], counters.bytes_delivered);
-  }
-  return traffic;
-}
-
-ProcessLink::ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
-                         HostRole downstream_role)
-    : link_(context, link, std::move(make_upstream_port), timer_,
-            [this](TimePoint /*arrival_time*/, ByteSpan datagram, EcnCodepoint ecn) {
-              port_.send_datagram(datagram, ecn);
-            }),
-      tcp_proxy_(downstream_role == HostRole::kClient ? std::make_unique<TcpProxy>(context.reactor)
-                                                      : nullptr),
-      port_(context.reactor, tcp_proxy_.get(), std::nullopt,
-            [this](TimePoint now, ByteSpan datagram, EcnCodepoint ecn) {
-              link_.send_uplink(now, datagram, ecn);
-            }) {
+ProcessEnd::ProcessEnd(Reactor& reactor, EmulatedLink& link, HostRole downstream_role)
+    : tcp_proxy_(downstream_role == HostRole::kClient ? std::make_unique<TcpProxy>(reactor) : nullptr),
+      port_(reactor, tcp_proxy_.get(), std::nullopt, [&link](TimePoint now, const ReceivedMessage& message) {
+        link.send_uplink(now, SharedBytes(message.bytes), message.datagram_bytes, message.path.ecn);
+      }) {
   if (tcp_proxy_) tcp_proxy_->start_listening();
-  timer_.callback = [this](TimePoint now) {
-    link_.deliver_downlink(now, now);
-    link_.deliver_uplink(now);
-    link_.schedule_delivery();
+  link.attach_downstream_end(arrivals_, timer_);
+  timer_.callback = [this, &reactor, &link](TimePoint now) {
+    while (arrivals_.get_front_time() <= now) {
+      const LinkPacket packet = arrivals_.pop_packet();
+      arrivals_.prefetch_front();
+      if (link.accept_downlink_packet(now, packet))
+        port_.send_datagram(packet.datagram.get_bytes(), packet.ecn);
+    }
+    reactor.schedule_timer(timer_, arrivals_.get_front_time());
   };
 }
 

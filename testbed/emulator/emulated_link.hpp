@@ -1,8 +1,9 @@
-// Both directions of one link, its NAT, its faults and its counters. Its owner attaches the downstream end.
+// The ends of one link, with its NAT, its faults and its counters. Its owner attaches the downstream end. If
+// the ends are in different shards, each shard has an object, and uses one end of it.
 #pragma once
 
-#include "testbed/emulator/delay_line.hpp"
 #include "testbed/emulator/port.hpp"
+#include "testbed/link/queued_link.hpp"
 #include "testbed/record/meters.hpp"
 #include "testbed/scenario/scenario.hpp"
 
@@ -12,7 +13,6 @@ namespace rankcast::testbed {
 struct WorkerContext {
   Reactor reactor;
   TcpProxy tcp_proxy{reactor};  ///< For the upstream ends of links.
-  PacketPools packet_pools;
   TimeSeries series;
   TimePoint time_zero = kNoDeadline;
 
@@ -20,46 +20,66 @@ struct WorkerContext {
   [[nodiscard]] double get_time_s(TimePoint time) const { return to_seconds(time - time_zero); }
 };
 
-/// IP bytes, by Direction.
+/// IP bytes, by Direction. The end that sends counts `bytes_sent`, and the other end `bytes_delivered`.
 struct LinkTraffic {
   std::array<uint64_t, 2> bytes_sent{};
   std::array<uint64_t, 2> bytes_delivered{};
 };
 
-using PortFactory = std::function<std::unique_ptr<Port>(PortReceiver)>;
+using PortFactory = std::function<std::unique_ptr<Port>(MessageReceiver)>;
+
+struct EmulatedLinkOptions {
+  size_t link_index = 0;
+  bool has_hops = false;
+
+  /// Takes the sent packets, and passes them to EmulatedLink::receive_packet() of the other end. It may be
+  /// empty if the link has no hops and both ends are local.
+  QueuedLink::PacketReceiver forward_packet;
+
+  /// Opens the upstream end for its first packet.
+  PortFactory make_upstream_port;
+
+  /// Like a mapping of a NAT, the upstream end closes after this time without a packet. The second applies
+  /// until it has carried a slice.
+  std::optional<Duration> idle_timeout;
+  std::optional<Duration> initial_idle_timeout;
+};
+
+/// Shortens the reactor's tick to what the link needs.
+void limit_tick(Reactor& reactor, const LinkParameters& parameters);
 
 class EmulatedLink {
  public:
-  /// The link schedules `timer` for each arrival, and its callback must deliver both directions.
-  EmulatedLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port, Timer& timer,
-               PortReceiver downstream_receiver);
+  EmulatedLink(WorkerContext& context, const ScenarioLink& link, EmulatedLinkOptions options);
+  EmulatedLink(const EmulatedLink&) = delete;
+  EmulatedLink& operator=(const EmulatedLink&) = delete;
 
-  /// A link has a socket only while it is open.
-  void open_link();
-  void close_link() { upstream_port_.reset(); }
+  /// The link puts each packet for the downstream end into `arrivals`, with `tag`, and schedules `timer` for
+  /// it.
+  void attach_downstream_end(ArrivalQueue& arrivals, Timer& timer, uint64_t tag = 0);
 
-  /// Sends the packets of link `link_index` to `forward_packet` instead of its own queues. They must return
-  /// to receive_routed_packet().
-  void set_route(size_t link_index, QueuedLink::PacketReceiver forward_packet);
-  void receive_routed_packet(LinkPacket&& packet);
+  /// Closes the socket of the upstream end for good.
+  void close_link();
 
-  /// Applies to a link without a route.
+  /// Applies to a link without hops.
   void set_rate_factor(double rate_factor);
 
   /// Reports the packets of the downstream host to `meter`.
   void set_meter(ClientMeter& meter, size_t interface_index);
   void clear_meter() { meter_ = nullptr; }
 
-  void send_uplink(TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
+  /// Sends the datagrams of `datagram_bytes` each that `bytes` consists of. The last can be shorter.
+  void send_uplink(TimePoint now, const SharedBytes& bytes, size_t datagram_bytes, EcnCodepoint ecn);
+
+  /// Takes a packet that has crossed the link's hops, if it has any.
+  void receive_packet(LinkPacket&& packet);
+
+  /// Counts a packet that the downstream end takes from its queue at `now`. Returns false if the NAT drops
+  /// it.
+  bool accept_downlink_packet(TimePoint now, const LinkPacket& packet);
+
+  /// Sends the packets that have arrived at the upstream end. The link's own timer calls it.
   void deliver_uplink(TimePoint now);
-
-  /// Delivers the packets that arrive by `end_time`, each with its modelled arrival time.
-  void deliver_downlink(TimePoint now, TimePoint end_time);
-  [[nodiscard]] TimePoint get_next_downlink_time() const { return downlink_.get_next_arrival_time(); }
-  [[nodiscard]] TimePoint get_next_uplink_time() const { return uplink_.get_next_arrival_time(); }
-
-  /// Schedules the timer for the packets that are still in flight.
-  void schedule_delivery();
 
   void apply_fault(const Fault& fault, Direction direction, bool is_revert);
 
@@ -67,45 +87,48 @@ class EmulatedLink {
   void start_measurement();
 
   /// Returns the traffic since the last call.
-  LinkTraffic take_traffic();
+  LinkTraffic take_traffic() { return std::exchange(traffic_, {}); }
 
  private:
-  void send_datagram(Direction direction, TimePoint now, ByteSpan datagram, EcnCodepoint ecn);
-  void schedule_arrival(Direction direction, TimePoint arrival_time, Duration queue_delay);
-  DelayLine& get_line(Direction direction) { return direction == Direction::kDownlink ? downlink_ : uplink_; }
-  LinkModel& get_model(Direction direction) { return get_line(direction).get_model(); }
+  void send_datagrams(Direction direction, TimePoint now, const SharedBytes& bytes, size_t datagram_bytes,
+                      EcnCodepoint ecn);
+  void transmit_packet(LinkModel& model, LinkPacket&& packet);
+  void send_downlink(TimePoint now, const ReceivedMessage& message);
+  LinkModel& get_model(Direction direction) { return models_[static_cast<size_t>(direction)]; }
 
   WorkerContext* context_;
-  const LinkParameters* parameters_;
-  PortFactory make_upstream_port_;
-  Timer* timer_;
-  PortReceiver downstream_receiver_;
-  DelayLine downlink_;
-  DelayLine uplink_;
-  std::unique_ptr<Port> upstream_port_;
-  QueuedLink::PacketReceiver forward_packet_;
-  size_t link_index_ = 0;
+  EmulatedLinkOptions options_;
+  bool has_nat_;
+  bool is_udp_blocked_;
+  bool is_closed_ = false;
+  bool has_carried_slice_ = false;
+  std::array<size_t, 2> mtu_bytes_;             ///< By Direction, without faults.
+  std::array<TimePoint, 2> last_send_times_{};  ///< By Direction. Kernel timestamps can decrease slightly.
+  TimePoint last_upstream_time_;                ///< Of the last packet at the upstream end.
+  TimePoint nat_expiry_time_;
+  LinkTraffic traffic_;
   ClientMeter* meter_ = nullptr;
   size_t interface_index_ = 0;
-  std::array<TimePoint, 2> last_send_times_{};  ///< By Direction. Kernel timestamps can decrease slightly.
-  bool has_nat_;
-  TimePoint nat_expiry_time_;
-  LinkTraffic reported_traffic_;
+  ArrivalQueue* downlink_arrivals_ = nullptr;
+  Timer* downlink_timer_ = nullptr;
+  uint64_t downlink_tag_ = 0;
+  ArrivalQueue uplink_arrivals_;
+  Timer uplink_timer_;
+  std::unique_ptr<Port> upstream_port_;
+  std::array<LinkModel, 2> models_;  ///< By Direction.
 };
 
-/// A link whose downstream host is a process, which sends to get_address().
-class ProcessLink {
+/// The downstream end of a link whose downstream host is a process, which sends to get_address().
+class ProcessEnd {
  public:
   /// The link of a client also accepts TCP connections.
-  ProcessLink(WorkerContext& context, const ScenarioLink& link, PortFactory make_upstream_port,
-              HostRole downstream_role = HostRole::kRouter);
+  ProcessEnd(Reactor& reactor, EmulatedLink& link, HostRole downstream_role);
 
-  [[nodiscard]] EmulatedLink& get_link() { return link_; }
   [[nodiscard]] const SocketAddress& get_address() const { return port_.get_local_address(); }
 
  private:
   Timer timer_;
-  EmulatedLink link_;
+  ArrivalQueue arrivals_;
   std::unique_ptr<TcpProxy> tcp_proxy_;
   SocketPort port_;
 };

@@ -4,6 +4,7 @@
 
 #include <latch>
 
+#include "coding/coding_buffer.hpp"
 #include "io/system.hpp"
 #include "testbed/emulator/memory_reserve.hpp"
 
@@ -15,6 +16,9 @@ Emulator::Emulator(EmulatorOptions options)
       publisher_addresses_(options_.scenario->objects.size()) {
   const Scenario& scenario = *options_.scenario;
   retain_heap_memory();
+  options_.hop_positions = options_.hop_plan.compute_positions();
+  for (size_t index = 0; index < scenario.hosts.size() - scenario.count_hosts(HostRole::kClient); ++index)
+    options_.gateway_host_indices[get_gateway_address(options_.get_node_address(index))] = index;
   for (size_t index = 0; index < options_.thread_count; ++index)
     workers_.emplace_back(options_, index, workers_);
   for (size_t index = 0; index < scenario.hosts.size(); ++index) add_host(index);
@@ -155,9 +159,7 @@ void Emulator::add_host(size_t host_index) {
   const ScenarioHost& host = options_.scenario->hosts[host_index];
   const bool is_process = host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile;
   for (const size_t link_index : options_.scenario->list_host_links(host_index)) {
-    const size_t downstream_index = options_.scenario->links[link_index].downstream_host_index;
-    if (!is_local_host(downstream_index)) get_link_worker(link_index).add_remote_link(link_index);
-    if (downstream_index != host_index || !is_process) continue;
+    if (!is_process || options_.scenario->links[link_index].downstream_host_index != host_index) break;
     SocketAddress address = get_link_worker(link_index).add_process_link(link_index);
     if (const ScenarioLink& link = options_.scenario->links[link_index]; link.service_area_index) {
       gateways_.at(link.upstream_host_index)

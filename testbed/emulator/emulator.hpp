@@ -62,7 +62,7 @@ class Emulator {
   void add_gateway(size_t host_index);
   void add_host(size_t host_index);
   Worker& get_link_worker(size_t link_index) {
-    return workers_[options_.placement.link_locations[link_index].thread_index];
+    return workers_[options_.placement.link_thread_indices[link_index]];
   }
   void post_to_workers(const std::function<void(Worker&, TimePoint)>& task);
 

@@ -1,8 +1,7 @@
 #include "testbed/emulator/hop_forwarder.hpp"
 
 #include "base/serialization.hpp"
-#include "io/system.hpp"
-#include "testbed/emulator/packet_queue.hpp"
+#include "testbed/scenario/hop_planning.hpp"
 
 namespace rankcast::testbed {
 namespace {
@@ -27,75 +26,103 @@ Duration choose_tick(const HopPlan& plan) {
 
 }  // namespace
 
-Bytes encode_link_packet(const LinkPacket& packet, TimePoint send_time) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_integer(static_cast<uint64_t>((packet.time - send_time).count()));
-  writer.write_integer(static_cast<uint32_t>(packet.queue_delay / 1us));
-  writer.write_integer(packet.flow_id);
-  writer.write_integer(static_cast<uint16_t>(packet.ip_size_bytes));
-  writer.write_integer(packet.hop_count);
-  writer.write_sized_bytes(packet.datagram);
-  return bytes;
+LinkPacketHeader encode_link_packet_header(const LinkPacket& packet) {
+  LinkPacketHeader header{};
+  store_big_endian(header.data(), static_cast<uint64_t>(packet.time.time_since_epoch().count()), 8);
+  store_big_endian(&header[8], static_cast<uint64_t>(packet.queue_delay / 1us), 4);
+  store_big_endian(&header[12], packet.flow_id, 4);
+  store_big_endian(&header[16], packet.ip_size_bytes, 2);
+  header[18] = packet.hop_count;
+  return header;
 }
 
-std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, TimePoint receive_time) {
-  ByteReader reader(bytes);
-  const Duration time_offset(static_cast<int64_t>(reader.read_integer<uint64_t>()));
+std::optional<LinkPacket> parse_link_packet(const SharedBytes& bytes, EcnCodepoint ecn,
+                                            Duration clock_offset) {
+  ByteReader reader(bytes.get_bytes());
+  const auto time_ns = reader.read_integer<uint64_t>();
   LinkPacket packet{.ecn = ecn, .queue_delay = reader.read_integer<uint32_t>() * 1us};
   packet.flow_id = reader.read_integer<uint32_t>();
   packet.ip_size_bytes = reader.read_integer<uint16_t>();
   packet.hop_count = reader.read_integer<uint8_t>();
-  const ByteSpan datagram = reader.read_sized_bytes();
-  if (!reader.is_complete() || time_offset < -24h || time_offset > 24h ||
-      datagram.size() > kMaxQueuedDatagramBytes)
-    return std::nullopt;
-  packet.time = receive_time + time_offset;
-  packet.datagram.assign(datagram.begin(), datagram.end());
+  if (bytes.get_bytes().size() < sizeof(LinkPacketHeader) || time_ns > INT64_MAX / 4) return std::nullopt;
+  packet.time = TimePoint(Duration(time_ns)) + clock_offset;
+  packet.datagram = bytes.share_part(sizeof(LinkPacketHeader), SIZE_MAX);
   return packet;
 }
 
 HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
-    : reactor_(&reactor), options_(std::move(options)) {
+    : reactor_(&reactor),
+      options_(std::move(options)),
+      link_count_(options_.scenario->count_links()),
+      forward_packet_(std::bind_front(&HopForwarder::forward_packet, this)) {
+  if (options_.tunnel != nullptr)
+    options_.tunnel->set_receiver(kPacketChannel, std::bind_front(&HopForwarder::receive_from_tunnel, this));
   const HopPlan& plan = *options_.plan;
   if (plan.hops.empty()) return;
   const Duration tick = choose_tick(plan);
-  const std::vector<HopPosition> positions = plan.compute_positions();
-  for (uint32_t index = 0; index < positions.size(); ++index) {
+  for (uint32_t index = 0; index < 2 * plan.hops.size(); ++index) {
     if (options_.placement->hop_locations[index / 2] != options_.location) continue;
     LocalHop& hop = hops_.try_emplace(index, plan.get_parameters(index), plan.get_seed(index)).first->second;
-    hop.time_offset =
-        positions[index].lookahead - kSortingDelay - (static_cast<int>(positions[index].depth) * tick);
-    hop.timer.callback = [this, &hop](TimePoint now) {
-      hop.link.run_until(now + hop.time_offset + 1ns,
-                         [this](LinkPacket&& packet) { forward_packet(std::move(packet)); });
+    if (!plan.hops[index / 2].has_load_series) hop.link.disable_load_series();
+    const auto& [depth, lookahead] = (*options_.positions)[index];
+    hop.time_offset = lookahead - kSortingDelay - (static_cast<int>(depth) * tick);
+    hop.own_timer.callback = [this, &hop](TimePoint now) {
+      run_hop(hop, now + hop.time_offset + 1ns);
       schedule_hop(hop);
     };
   }
   reactor.limit_tick(tick);
-  reactor.set_tick_handler([this] { post_outboxes(); });
-  if (options_.tunnel != nullptr) {
-    options_.tunnel->set_receiver(plan.routes.size(),
-                                  std::bind_front(&HopForwarder::receive_from_tunnel, this));
+}
+
+void HopForwarder::select_flow(uint32_t flow_id) {
+  const auto [entry, is_new] = flows_.try_emplace(flow_id);
+  Flow& flow = entry->second;
+  recent_flow_ = &flow;
+  recent_flow_id_ = flow_id;
+  if (!is_new) return;
+  const HopPlan& plan = *options_.plan;
+  const LinkDirection link_direction{flow_id / 2, get_direction(flow_id)};
+  const ScenarioLink link = options_.scenario->make_link(link_direction.link_index);
+  flow.path = plan.make_path(
+      link.primary_link_index ? make_alternate_route(plan, link) : plan.routes[link_direction.link_index],
+      get_route_delay(link), link_direction.direction);
+  for (size_t index = 0; index < flow.path.hop_count; ++index) {
+    const uint32_t hop_index = flow.path.directed_hop_indices[index];
+    flow.locations[index] = options_.placement->hop_locations[hop_index / 2];
+    if (flow.locations[index] == options_.location) flow.local_hops[index] = &hops_.at(hop_index);
   }
+  flow.locations[flow.path.hop_count] =
+      options_.placement->locate_receiver(*options_.scenario, link_direction);
 }
 
 void HopForwarder::forward_packet(LinkPacket&& packet) {
-  const std::optional<uint32_t> index = options_.plan->find_next_hop(packet);
-  const Location location = locate_packet(packet, index);
-  if (location.shard_index != options_.location.shard_index) {
-    options_.tunnel->send_datagram(location.shard_index, options_.plan->routes.size(),
-                                   encode_link_packet(packet, get_current_time()), packet.ecn);
-  } else if (location.thread_index != options_.location.thread_index) {
-    outboxes_[location.thread_index].push_back(std::move(packet));
-  } else if (index) {
-    LocalHop& hop = hops_.at(*index);
-    const Duration lag = hop.link.get_last_event_time() - packet.time;
+  Flow& flow = get_flow(packet.flow_id);
+  flow.path.add_delay(packet);
+  dispatch_packet(flow, std::move(packet));
+}
+
+void HopForwarder::dispatch_packet(Flow& flow, LinkPacket&& packet) {
+  const Location& location = flow.locations[packet.hop_count];
+  if (LocalHop* hop = flow.local_hops[packet.hop_count]) {
+    const Duration lag = hop->link.get_last_event_time() - packet.time;
     if (lag > 0ns) reactor_->get_counters().lags.add_duration(lag);
-    hop.link.add_packet(std::move(packet));
-    schedule_hop(hop);
+    hop->link.add_packet(std::move(packet));
+    schedule_hop(*hop);
+  } else if (location.shard_index != options_.location.shard_index) {
+    options_.tunnel->send_entry(location.shard_index, kPacketChannel, encode_link_packet_header(packet),
+                                packet.datagram.get_bytes(), packet.ecn);
+  } else if (location.thread_index != options_.location.thread_index) {
+    if (location.thread_index >= outboxes_.size()) outboxes_.resize(location.thread_index + 1);
+    outboxes_[location.thread_index].push_back(std::move(packet));
   } else {
-    options_.deliver_packet(std::move(packet));
+    if (!flow.receiver) flow.receiver = options_.get_link_receiver(packet.flow_id / 2);
+    flow.receiver(std::move(packet));
+  }
+}
+
+void HopForwarder::flush_packets() {
+  for (size_t index = 0; index < outboxes_.size(); ++index) {
+    if (!outboxes_[index].empty()) options_.post_packets(index, outboxes_[index]);
   }
 }
 
@@ -112,37 +139,22 @@ void HopForwarder::start_measurement(TimePoint time_zero) {
   for (auto& [index, hop] : hops_) hop.link.set_time_zero(time_zero);
 }
 
-std::vector<SharedLinkRecord> HopForwarder::list_records(size_t shared_link_count) const {
+std::vector<SharedLinkRecord> HopForwarder::list_records() const {
   std::vector<SharedLinkRecord> records;
   for (const auto& [index, hop] : hops_) {
-    if (index / 2 < shared_link_count && get_direction(index) == Direction::kDownlink)
+    if (index / 2 < options_.scenario->shared_links.size() && get_direction(index) == Direction::kDownlink)
       records.push_back({hop.link.get_load(), index / 2});
   }
   return records;
 }
 
-Location HopForwarder::locate_packet(const LinkPacket& packet, std::optional<uint32_t> next_hop_index) const {
-  return next_hop_index ? options_.placement->hop_locations[*next_hop_index / 2]
-                        : options_.placement->link_locations[packet.flow_id / 2];
-}
-
-void HopForwarder::schedule_hop(LocalHop& hop) {
-  const TimePoint time = hop.link.get_next_event_time();
-  if (time != kNoDeadline) reactor_->schedule_timer(hop.timer, time - hop.time_offset);
-}
-
-void HopForwarder::receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn) {
-  std::optional<LinkPacket> packet = parse_link_packet(bytes, ecn, receive_time);
-  if (packet && options_.plan->has_route(packet->flow_id / 2) &&
-      locate_packet(*packet, options_.plan->find_next_hop(*packet)).shard_index ==
-          options_.location.shard_index) {
-    forward_packet(std::move(*packet));
-  }
-}
-
-void HopForwarder::post_outboxes() {
-  for (auto& [thread_index, packets] : outboxes_) options_.post_packets(thread_index, std::move(packets));
-  outboxes_.clear();
+void HopForwarder::receive_from_tunnel(const SharedBytes& bytes, EcnCodepoint ecn, Duration clock_offset) {
+  std::optional<LinkPacket> packet = parse_link_packet(bytes, ecn, clock_offset);
+  if (!packet || packet->flow_id / 2 >= link_count_) return;
+  Flow& flow = get_flow(packet->flow_id);
+  if (packet->hop_count <= flow.path.hop_count &&
+      flow.locations[packet->hop_count].shard_index == options_.location.shard_index)
+    dispatch_packet(flow, std::move(*packet));
 }
 
 }  // namespace rankcast::testbed

@@ -1,29 +1,55 @@
-// Runs the hops that are placed on one emulator thread, and passes packets to the thread or shard of their
-// next hop. A packet starts and ends on the thread of its link. See journal/shared-links.md.
+// Runs the hops that are placed on one emulator thread, and passes each packet to the thread or shard of its
+// next hop, or of the far end of its link. See journal/shared-links.md.
 #pragma once
 
 #include "testbed/emulator/placement.hpp"
 #include "testbed/emulator/tunnel.hpp"
+#include "testbed/link/queued_link.hpp"
 
 namespace rankcast::testbed {
 
 struct HopForwarderOptions {
+  const Scenario* scenario = nullptr;
   const HopPlan* plan = nullptr;
+  const std::vector<HopPosition>* positions = nullptr;
   const Placement* placement = nullptr;
   Location location;
   Tunnel* tunnel = nullptr;  ///< nullptr in a run with one shard.
 
-  /// Must call forward_packet() for each packet on that thread of this shard.
-  std::function<void(size_t thread_index, std::vector<LinkPacket>)> post_packets;
+  /// Must empty the vector, and call dispatch_packet() for each packet on that thread of this shard.
+  std::function<void(size_t thread_index, std::vector<LinkPacket>&)> post_packets;
 
-  /// Gets the packets of this thread's links after their last hop.
-  std::function<void(LinkPacket&&)> deliver_packet;
+  /// Returns what takes the packets that have crossed a link whose far end is on this thread.
+  std::function<QueuedLink::PacketReceiver(size_t link_index)> get_link_receiver;
 };
 
-/// The form in which a packet crosses between shards. Its time is relative to `send_time` and then to
-/// `receive_time`, so the clocks of the machines need not agree.
-Bytes encode_link_packet(const LinkPacket& packet, TimePoint send_time);
-std::optional<LinkPacket> parse_link_packet(ByteSpan bytes, EcnCodepoint ecn, TimePoint receive_time);
+/// Precedes the datagram of a packet that crosses between shards.
+using LinkPacketHeader = std::array<uint8_t, 19>;
+LinkPacketHeader encode_link_packet_header(const LinkPacket& packet);
+
+/// `clock_offset` converts the sender's time.
+std::optional<LinkPacket> parse_link_packet(const SharedBytes& bytes, EcnCodepoint ecn,
+                                            Duration clock_offset);
+
+/// One direction of a hop.
+struct LocalHop {
+  LocalHop(const DirectionParameters& parameters, uint64_t seed) : link(parameters, seed) {}
+
+  /// Returns when the hop must run next.
+  [[nodiscard]] TimePoint get_deadline() const {
+    const TimePoint time = link.get_next_event_time();
+    return time == kNoDeadline ? time : time - time_offset + slack;
+  }
+
+  QueuedLink link;
+  Duration time_offset{};  ///< The link runs up to the current time plus this.
+
+  // The owner of an access link replaces these, to run the hop together with its client.
+  Timer* timer = &own_timer;
+  Duration slack{};
+
+  Timer own_timer;
+};
 
 class HopForwarder {
  public:
@@ -31,34 +57,56 @@ class HopForwarder {
   HopForwarder(const HopForwarder&) = delete;
   HopForwarder& operator=(const HopForwarder&) = delete;
 
+  /// Takes a packet that has left its sender or a hop. Its `flow_id` is the directed index of its link.
   void forward_packet(LinkPacket&& packet);
+
+  /// Takes a packet that another thread has forwarded.
+  void dispatch_packet(LinkPacket&& packet) { dispatch_packet(get_flow(packet.flow_id), std::move(packet)); }
+
+  /// Passes the forwarded packets to their threads. Call it once per tick.
+  void flush_packets();
+
+  /// The hop must be on this thread.
+  [[nodiscard]] LocalHop& get_hop(uint32_t directed_hop_index) { return hops_.at(directed_hop_index); }
+
+  /// Runs the events before `end_time`.
+  void run_hop(LocalHop& hop, TimePoint end_time) { hop.link.run_until(end_time, forward_packet_); }
 
   /// Ignores the hops of other threads.
   void set_rate_factor(TimePoint now, size_t hop_index, double rate_factor);
   void start_measurement(TimePoint time_zero);
 
-  /// Returns the records of this thread's hops below `shared_link_count`.
-  [[nodiscard]] std::vector<SharedLinkRecord> list_records(size_t shared_link_count) const;
+  /// Returns the records of this thread's shared links.
+  [[nodiscard]] std::vector<SharedLinkRecord> list_records() const;
 
  private:
-  struct LocalHop {
-    LocalHop(const DirectionParameters& parameters, uint64_t seed) : link(parameters, seed) {}
-
-    QueuedLink link;
-    Timer timer;
-    Duration time_offset{};  ///< The link runs up to the current time plus this.
+  /// One direction of a link. The arrays are indexed by LinkPacket::hop_count.
+  struct Flow {
+    HopPath path;
+    std::array<Location, 4> locations;
+    std::array<LocalHop*, 4> local_hops{};
+    QueuedLink::PacketReceiver receiver;  ///< Set for the first packet that ends on this thread.
   };
 
-  [[nodiscard]] Location locate_packet(const LinkPacket& packet,
-                                       std::optional<uint32_t> next_hop_index) const;
-  void schedule_hop(LocalHop& hop);
-  void receive_from_tunnel(TimePoint receive_time, ByteSpan bytes, EcnCodepoint ecn);
-  void post_outboxes();
+  Flow& get_flow(uint32_t flow_id) {
+    if (recent_flow_ == nullptr || recent_flow_id_ != flow_id) select_flow(flow_id);
+    return *recent_flow_;
+  }
+
+  void select_flow(uint32_t flow_id);
+  void dispatch_packet(Flow& flow, LinkPacket&& packet);
+  void schedule_hop(LocalHop& hop) { reactor_->schedule_timer(*hop.timer, hop.get_deadline()); }
+  void receive_from_tunnel(const SharedBytes& bytes, EcnCodepoint ecn, Duration clock_offset);
 
   Reactor* reactor_;
   HopForwarderOptions options_;
-  std::unordered_map<uint32_t, LocalHop> hops_;         ///< By directed index.
-  std::map<size_t, std::vector<LinkPacket>> outboxes_;  ///< By thread.
+  size_t link_count_;
+  QueuedLink::PacketReceiver forward_packet_;
+  std::unordered_map<uint32_t, LocalHop> hops_;  ///< By directed index.
+  std::unordered_map<uint32_t, Flow> flows_;
+  Flow* recent_flow_ = nullptr;  ///< Saves the lookup for most packets of a burst.
+  uint32_t recent_flow_id_ = 0;
+  std::vector<std::vector<LinkPacket>> outboxes_;  ///< By thread.
 };
 
 }  // namespace rankcast::testbed

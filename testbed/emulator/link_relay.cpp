@@ -11,8 +11,9 @@ constexpr size_t kMaxSessionCount = 1000;
 LinkRelay::LinkRelay(Reactor& reactor, const LinkRelayOptions& options)
     : reactor_(&reactor),
       server_address_(options.server_address),
-      listen_socket_index_(reactor.open_socket(options.listen_address,
-                                               std::bind_front(&LinkRelay::receive_from_client, this))),
+      listen_socket_index_(
+          reactor.open_socket(options.listen_address,
+                              make_message_receiver(std::bind_front(&LinkRelay::receive_from_client, this)))),
       downlink_{.link = {options.parameters.downlink, 2 * options.seed}},
       uplink_{.link = {options.parameters.uplink, (2 * options.seed) + 1}} {
   reactor.limit_tick(kMinTick);
@@ -39,7 +40,7 @@ void LinkRelay::send_datagram(RelayDirection& direction, TimePoint now, uint32_t
   TimePoint& send_time = sessions_.at(tag).last_send_times[&direction == &uplink_ ? 1 : 0];
   send_time = std::max(send_time, now);
   direction.link.add_packet({.time = send_time,
-                             .datagram = Bytes(datagram.begin(), datagram.end()),
+                             .datagram = SharedBytes(datagram),
                              .ip_size_bytes = static_cast<uint32_t>(datagram.size() + kIpOverheadBytes),
                              .flow_id = tag,
                              .ecn = ecn});
@@ -48,11 +49,12 @@ void LinkRelay::send_datagram(RelayDirection& direction, TimePoint now, uint32_t
 
 void LinkRelay::open_session(const SocketAddress& client_address) {
   const uint32_t tag = next_tag_++;
-  const uint16_t socket_index = reactor_->open_socket(
-      {}, [this, tag](TimePoint now, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn) {
-        if (source != server_address_) return;
-        send_datagram(downlink_, now, tag, datagram, ecn);
-      });
+  const uint16_t socket_index =
+      reactor_->open_socket({}, make_message_receiver([this, tag](TimePoint now, const SocketAddress& source,
+                                                                  ByteSpan datagram, EcnCodepoint ecn) {
+                              if (source != server_address_) return;
+                              send_datagram(downlink_, now, tag, datagram, ecn);
+                            }));
   sessions_[tag] = {.client_address = client_address, .socket_index = socket_index};
   session_tags_[client_address] = tag;
 }
@@ -69,10 +71,11 @@ void LinkRelay::deliver_packets(TimePoint now) {
       const auto session = sessions_.find(packet.flow_id);
       if (session == sessions_.end()) continue;
       if (direction == &uplink_) {
-        reactor_->send_datagram(session->second.socket_index, server_address_, packet.datagram, packet.ecn);
-      } else {
-        reactor_->send_datagram(listen_socket_index_, session->second.client_address, packet.datagram,
+        reactor_->send_datagram(session->second.socket_index, server_address_, packet.datagram.get_bytes(),
                                 packet.ecn);
+      } else {
+        reactor_->send_datagram(listen_socket_index_, session->second.client_address,
+                                packet.datagram.get_bytes(), packet.ecn);
       }
     }
     reactor_->schedule_timer(delivery_timer_, direction->get_next_event_time());

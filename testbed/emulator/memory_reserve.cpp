@@ -7,12 +7,12 @@
 namespace rankcast::testbed {
 namespace {
 
-/// A fetch holds decoders and packets in flight for about this much of its rate, plus kFetchBaseBytes.
-constexpr double kFetchWindowS = 0.25;
-constexpr double kFetchBaseBytes = 1e6;
+/// A fetch holds decoders for about this much of its rate, plus kFetchBaseBytes.
+constexpr double kFetchWindowS = 0.2;
 
-/// Each direction of a link has two partly filled chunks.
-constexpr size_t kLinkBaseBytes = 4 * kPacketChunkBytes;
+/// Its packets in flight are on the heap.
+constexpr double kInFlightS = 0.05;
+constexpr double kFetchBaseBytes = 1e6;
 
 /// Faces, coefficient matrices and a hash page. A short last generation is on the heap too.
 constexpr size_t kFetchHeapBytes = 96'000;
@@ -30,12 +30,12 @@ MemoryEstimate estimate_client_memory(const EmulatorOptions& options) {
     if (host.role != HostRole::kClient || host.fetch.output == OutputKind::kFile ||
         !options.is_local_host(index))
       continue;
-    const double window_bytes = kFetchBaseBytes + (pool_load.estimate_rate_bps(host) / 8 * kFetchWindowS);
+    const double byte_rate = pool_load.estimate_rate_bps(host) / 8;
     const uint64_t object_bytes = scenario.objects[host.fetch.object_index].size_bytes;
-    // A small object can be in its decoders and in flight at once.
-    pool_load.add_fetch(host, std::min(static_cast<double>(2 * object_bytes), window_bytes) +
-                                  static_cast<double>(kLinkBaseBytes * host.link_indices.size()));
-    heap_load.add_fetch(host, static_cast<double>(kFetchHeapBytes + (object_bytes % kGenerationBytes)));
+    pool_load.add_fetch(
+        host, std::min(static_cast<double>(object_bytes), kFetchBaseBytes + (byte_rate * kFetchWindowS)));
+    heap_load.add_fetch(host, static_cast<double>(kFetchHeapBytes + (object_bytes % kGenerationBytes)) +
+                                  std::min(static_cast<double>(object_bytes), byte_rate * kInFlightS));
   }
   const double max_bytes = std::min(kMaxReservedBytes, scenario.run.memory_gib * (1U << 30U) / 2);
   const double heap_bytes = std::min(heap_load.compute_peak(), max_bytes);

@@ -4,6 +4,8 @@
 #include <map>
 #include <numeric>
 
+#include "testbed/emulator/port_placement.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
@@ -77,6 +79,7 @@ std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) 
     for (const size_t host_index : unit.host_indices)
       shard_indices[host_index] = static_cast<size_t>(shard - counts_and_loads.begin());
   }
+  place_ports(scenario, shard_count, shard_indices);
   return shard_indices;
 }
 
@@ -84,7 +87,7 @@ std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) 
 
 Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t shard_count,
                       size_t thread_count) {
-  Placement placement{assign_shards(scenario, shard_count), std::vector<Location>(scenario.links.size()),
+  Placement placement{assign_shards(scenario, shard_count), std::vector<size_t>(scenario.links.size()),
                       std::vector<Location>(hop_plan.hops.size())};
   // Round robin in the order of arrival gives each thread the same number of active clients.
   std::vector<size_t> host_indices = make_indices(scenario.hosts.size());
@@ -99,14 +102,16 @@ Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t 
       if (scenario.links[link_index].downstream_host_index != host_index) break;
       if (host.role != HostRole::kClient || link_index == host.link_indices.front()) ++count;
       const Location location{shard_index, count % thread_count};
-      placement.link_locations[link_index] = location;
+      placement.link_thread_indices[link_index] = location.thread_index;
       if (!hop_plan.has_route(link_index)) continue;
       for (const uint32_t hop_index : hop_plan.routes[link_index])
         placement.hop_locations[hop_index] = location;
     }
   }
   for (size_t index = 0; index < scenario.shared_links.size(); ++index) {
-    const size_t shard_index = placement.host_shard_indices[scenario.shared_links[index].router_index];
+    const SharedLink& link = scenario.shared_links[index];
+    const size_t shard_index = link.is_egress ? placement.host_shard_indices[link.router_index]
+                                              : placement.hop_locations[index].shard_index;
     placement.hop_locations[index] = {shard_index, ++assignment_counts[shard_index] % thread_count};
   }
   return placement;

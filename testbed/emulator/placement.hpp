@@ -15,17 +15,23 @@ struct Location {
 struct Placement {
   std::vector<size_t> host_shard_indices;
 
-  /// A link is in the shard of its downstream host, and all links of one client have the same thread. The
-  /// other end of a link between shards has the same thread index.
-  std::vector<Location> link_locations;
+  /// By link. Both ends of a link have this thread, each in the shard of its host. All links of one client
+  /// have the same thread.
+  std::vector<size_t> link_thread_indices;
 
-  /// An egress or shared link is in the shard of its router. Any other hop is with its link.
+  /// An egress link is in the shard of its router. Any other hop is with one of its downstream hosts.
   std::vector<Location> hop_locations;
+
+  /// The link can be implicit.
+  [[nodiscard]] Location locate_receiver(const Scenario& scenario, LinkDirection link_direction) const {
+    return {host_shard_indices[scenario.get_link_ends(link_direction).second],
+            link_thread_indices[scenario.get_primary_index(link_direction.link_index)]};
+  }
 };
 
 /// Keeps each client with the router of its first interface, and the routers of a region that serve clients
 /// with each other. The origins of timed publishes share a shard. Balances the bytes that the clients fetch,
-/// and spreads the other nodes evenly.
+/// and spreads the other nodes evenly. place_ports() overrides that for its hosts.
 Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t shard_count,
                       size_t thread_count);
 

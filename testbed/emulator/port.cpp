@@ -18,7 +18,7 @@ IpAddress get_public_address(size_t shared_link_index) {
 }
 
 SocketPort::SocketPort(Reactor& reactor, TcpProxy* tcp_proxy, std::optional<SocketAddress> remote_address,
-                       PortReceiver receiver, std::optional<IpAddress> shared_ip)
+                       MessageReceiver receiver, std::optional<IpAddress> shared_ip)
     : reactor_(&reactor),
       tcp_proxy_(tcp_proxy),
       remote_address_(remote_address),
@@ -36,16 +36,17 @@ void SocketPort::send_datagram(ByteSpan datagram, EcnCodepoint ecn) {
 }
 
 uint16_t SocketPort::open_socket() {
-  const uint16_t socket_index = reactor_->open_socket(
-      {.ip = shared_ip_ ? *shared_ip_ : allocate_loopback_address()},
-      [this](TimePoint receive_time, const SocketAddress& source, ByteSpan datagram, EcnCodepoint ecn) {
-        if (!is_remote_address_fixed_) remote_address_ = source;
-        if (source == remote_address_) receiver_(receive_time, datagram, ecn);
-      });
+  const uint16_t socket_index =
+      reactor_->open_socket({.ip = shared_ip_ ? *shared_ip_ : allocate_loopback_address()},
+                            [this](TimePoint receive_time, const ReceivedMessage& message) {
+                              if (!is_remote_address_fixed_) remote_address_ = message.path.remote;
+                              if (message.path.remote == remote_address_) receiver_(receive_time, message);
+                            });
   if (tcp_proxy_ != nullptr) {
-    tcp_proxy_->add_port(
-        {.remote = remote_address_.value_or(SocketAddress{}), .socket_index = socket_index},
-        [this](TimePoint now, ByteSpan segment) { receiver_(now, segment, EcnCodepoint::kNotEct); });
+    tcp_proxy_->add_port({.remote = remote_address_.value_or(SocketAddress{}), .socket_index = socket_index},
+                         [this](TimePoint now, ByteSpan segment) {
+                           receiver_(now, {.bytes = segment, .datagram_bytes = segment.size()});
+                         });
   }
   return socket_index;
 }

@@ -5,7 +5,8 @@
 
 namespace rankcast::testbed {
 
-using PortReceiver = std::function<void(TimePoint receive_time, ByteSpan datagram, EcnCodepoint ecn)>;
+/// The payload of a jumbo frame fits.
+inline constexpr size_t kMaxLinkDatagramBytes = 9000;
 
 class Port {
  public:
@@ -29,7 +30,7 @@ class SocketPort final : public Port {
   /// Without `remote_address`, the port sends to the source of the last datagram. With `shared_ip`, it has
   /// only a port number of its own. Without `tcp_proxy`, it carries only UDP.
   SocketPort(Reactor& reactor, TcpProxy* tcp_proxy, std::optional<SocketAddress> remote_address,
-             PortReceiver receiver, std::optional<IpAddress> shared_ip = std::nullopt);
+             MessageReceiver receiver, std::optional<IpAddress> shared_ip = std::nullopt);
   ~SocketPort() override { close_socket(socket_index_); }
 
   void send_datagram(ByteSpan datagram, EcnCodepoint ecn) override;
@@ -46,7 +47,7 @@ class SocketPort final : public Port {
   TcpProxy* tcp_proxy_;
   std::optional<SocketAddress> remote_address_;
   bool is_remote_address_fixed_;
-  PortReceiver receiver_;
+  MessageReceiver receiver_;
   std::optional<IpAddress> shared_ip_;
   uint16_t socket_index_;
 };

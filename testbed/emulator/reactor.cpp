@@ -25,19 +25,26 @@ void watch_descriptor(int epoll_descriptor, int descriptor, uint32_t tag) {
 
 }  // namespace
 
+MessageReceiver make_message_receiver(DatagramReceiver receiver) {
+  return [receiver = std::move(receiver)](TimePoint receive_time, const ReceivedMessage& message) {
+    message.visit_datagrams(
+        [&](ByteSpan datagram) { receiver(receive_time, message.path.remote, datagram, message.path.ecn); });
+  };
+}
+
 Reactor::Reactor()
     : epoll_descriptor_(adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       task_event_(adopt_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   watch_descriptor(epoll_descriptor_.get(), task_event_.get(), kTaskEventTag);
 }
 
-uint16_t Reactor::open_socket(const SocketAddress& local_address, DatagramReceiver receiver) {
+uint16_t Reactor::open_socket(const SocketAddress& local_address, MessageReceiver receiver) {
   Result<UdpSocket> socket = UdpSocket::open({.local_address = local_address});
   if (!socket) throw std::runtime_error(socket.error().message);
   return add_socket(std::move(*socket), std::move(receiver));
 }
 
-uint16_t Reactor::add_socket(UdpSocket socket, DatagramReceiver receiver) {
+uint16_t Reactor::add_socket(UdpSocket socket, MessageReceiver receiver) {
   if (free_socket_indices_.empty()) {
     if (sockets_.size() > UINT16_MAX)
       throw std::runtime_error("an emulator thread has 65536 sockets; raise --threads");
@@ -84,9 +91,8 @@ void Reactor::add_watch(int descriptor, std::function<void(TimePoint)> task) {
 void Reactor::post_task(std::function<void(TimePoint)> task) {
   std::unique_lock lock(task_mutex_);
   tasks_.push_back(std::move(task));
-  if (tasks_.size() > 1) return;
   lock.unlock();
-  ::eventfd_write(task_event_.get(), 1);
+  if (!has_tasks_.exchange(true) && is_blocking_) ::eventfd_write(task_event_.get(), 1);
 }
 
 void Reactor::run_loop(const std::stop_token& stop_token) {
@@ -94,6 +100,7 @@ void Reactor::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const TimePoint start_time = get_current_time();
     receive_datagrams();
+    if (has_tasks_) run_tasks();
     run_timers();
     if (tick_handler_) tick_handler_();
     send_batch_.flush();
@@ -116,21 +123,22 @@ void Reactor::receive_datagrams() {
   const Duration idle_time =
       timers_.empty() ? 1s : std::clamp<Duration>(timers_.top().first - get_current_time(), 0s, 1s);
   std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-member-init): epoll_wait() fills it.
-  const int event_count =
-      ::epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), static_cast<int>(idle_time / 1ms));
+  is_blocking_ = idle_time >= 1ms;
+  const int event_count = ::epoll_wait(epoll_descriptor_.get(), events.data(), events.size(),
+                                       has_tasks_ ? 0 : static_cast<int>(idle_time / 1ms));
+  is_blocking_ = false;
   const Duration clock_offset =
       get_current_time().time_since_epoch() - std::chrono::system_clock::now().time_since_epoch();
-  bool has_tasks = false;
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
     if (event.data.u32 == kTaskEventTag) {
-      has_tasks = true;
+      eventfd_t count = 0;
+      ::eventfd_read(task_event_.get(), &count);
     } else if (event.data.u32 >= kFirstWatchTag) {
       watch_tasks_[event.data.u32 - kFirstWatchTag](get_current_time());
     } else {
       drain_socket(static_cast<uint16_t>(event.data.u32), clock_offset);
     }
   }
-  if (has_tasks) run_tasks();
 }
 
 void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
@@ -140,16 +148,13 @@ void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
          receive_batch_.receive_messages(socket.socket.get_descriptor(), socket_index)) {
       ++message_count_;
       const TimePoint receive_time(message.kernel_time.value().time_since_epoch() + clock_offset);
-      message.visit_datagrams([&](ByteSpan datagram) {
-        socket.receiver(receive_time, message.path.remote, datagram, message.path.ecn);
-      });
+      socket.receiver(receive_time, message);
     }
   }
 }
 
 void Reactor::run_tasks() {
-  eventfd_t count = 0;
-  ::eventfd_read(task_event_.get(), &count);
+  has_tasks_ = false;
   std::unique_lock lock(task_mutex_);
   const auto tasks = std::exchange(tasks_, {});
   lock.unlock();

@@ -2,6 +2,7 @@
 // Only post_task() may be called from another thread while run_loop() is active.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <queue>
 #include <stop_token>
@@ -13,9 +14,12 @@
 
 namespace rankcast::testbed {
 
-/// `receive_time` is when the kernel queued the datagram, so a late read does not change the link model.
+/// `receive_time` is when the kernel queued the datagrams, so a late read does not change the link model.
+using MessageReceiver = std::function<void(TimePoint receive_time, const ReceivedMessage& message)>;
 using DatagramReceiver = std::function<void(TimePoint receive_time, const SocketAddress& source,
                                             ByteSpan datagram, EcnCodepoint ecn)>;
+
+MessageReceiver make_message_receiver(DatagramReceiver receiver);
 
 /// It must outlive Reactor::run_loop() once it has been scheduled.
 struct Timer {
@@ -35,8 +39,8 @@ class Reactor {
   Reactor();
 
   /// Returns the socket's index. Throws std::runtime_error if the socket cannot be opened.
-  uint16_t open_socket(const SocketAddress& local_address, DatagramReceiver receiver);
-  uint16_t add_socket(UdpSocket socket, DatagramReceiver receiver);
+  uint16_t open_socket(const SocketAddress& local_address, MessageReceiver receiver);
+  uint16_t add_socket(UdpSocket socket, MessageReceiver receiver);
 
   /// A receiver must not close its own socket.
   void close_socket(uint16_t socket_index);
@@ -75,7 +79,7 @@ class Reactor {
  private:
   struct Socket {
     UdpSocket socket;
-    DatagramReceiver receiver;
+    MessageReceiver receiver;
     uint64_t counted_overflows = 0;
   };
   using TimerEntry = std::pair<TimePoint, Timer*>;
@@ -98,6 +102,8 @@ class Reactor {
   std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;
   std::mutex task_mutex_;
   std::vector<std::function<void(TimePoint)>> tasks_;
+  std::atomic<bool> has_tasks_ = false;
+  std::atomic<bool> is_blocking_ = false;  ///< Only then does a task need `task_event_`.
   EmulatorRecord counters_;
   uint64_t message_count_ = 0;
   uint64_t counted_send_drops_ = 0;

@@ -37,8 +37,8 @@ IpAddress get_service_area_address(size_t service_area_index, size_t host_number
 RouterGateway::RouterGateway(Reactor& reactor, UdpSocket socket, Port& router_port)
     : reactor_(&reactor),
       router_port_(&router_port),
-      socket_index_(
-          reactor.add_socket(std::move(socket), std::bind_front(&RouterGateway::relay_datagram, this))) {}
+      socket_index_(reactor.add_socket(
+          std::move(socket), make_message_receiver(std::bind_front(&RouterGateway::relay_datagram, this)))) {}
 
 void RouterGateway::relay_datagram(TimePoint /*now*/, const SocketAddress& source, ByteSpan datagram,
                                    EcnCodepoint ecn) {

@@ -12,19 +12,18 @@ constexpr size_t kFinalRoundCount = 5;
 
 }  // namespace
 
-ShardCompletion::ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options,
-                                 size_t tunnel_index)
+ShardCompletion::ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options)
     : reactor_(&reactor),
       tunnel_(&tunnel),
       options_(&options),
-      tunnel_index_(tunnel_index),
       timer_{.callback = std::bind_front(&ShardCompletion::send_announcements, this)} {
-  tunnel.set_receiver(tunnel_index, [this](TimePoint /*now*/, ByteSpan message, EcnCodepoint /*ecn*/) {
-    ByteReader reader(message);
-    const auto shard_index = reader.read_integer<uint16_t>();
-    if (reader.is_complete() && shard_index < options_->shard_addresses.size())
-      finished_shard_indices_.insert(shard_index);
-  });
+  tunnel.set_receiver(kCompletionChannel,
+                      [this](const SharedBytes& message, EcnCodepoint /*ecn*/, Duration /*clock_offset*/) {
+                        ByteReader reader(message.get_bytes());
+                        const auto shard_index = reader.read_integer<uint16_t>();
+                        if (reader.is_complete() && shard_index < options_->shard_addresses.size())
+                          finished_shard_indices_.insert(shard_index);
+                      });
 }
 
 void ShardCompletion::finish_shard(TimePoint now) {
@@ -38,7 +37,7 @@ void ShardCompletion::send_announcements(TimePoint now) {
   const size_t shard_count = options_->shard_addresses.size();
   for (size_t index = 0; index < shard_count; ++index) {
     if (index != options_->shard_index)
-      tunnel_->send_datagram(index, tunnel_index_, message, EcnCodepoint::kNotEct);
+      tunnel_->send_entry(index, kCompletionChannel, {}, message, EcnCodepoint::kNotEct);
   }
   if (finished_shard_indices_.size() == shard_count) ++final_round_count_;
   is_run_finished_ = final_round_count_ > kFinalRoundCount;

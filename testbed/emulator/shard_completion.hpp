@@ -8,10 +8,9 @@
 
 namespace rankcast::testbed {
 
-/// A finished shard repeats its index to all others on `tunnel_index`. It runs on the thread of the tunnel.
 class ShardCompletion {
  public:
-  ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options, size_t tunnel_index);
+  ShardCompletion(Reactor& reactor, Tunnel& tunnel, const TunnelOptions& options);
 
   /// Call it once, when this shard's fetches and publishes have ended.
   void finish_shard(TimePoint now);
@@ -25,7 +24,6 @@ class ShardCompletion {
   Reactor* reactor_;
   Tunnel* tunnel_;
   const TunnelOptions* options_;
-  size_t tunnel_index_;
   std::set<size_t> finished_shard_indices_;
   size_t final_round_count_ = 0;  ///< The announcements since all shards have finished.
   Timer timer_;

@@ -42,18 +42,29 @@ SinkClient::SinkClient(WorkerContext& context, SinkClientOptions options)
       lookahead_(kMaxLookahead) {
   const Scenario& scenario = *options_.scenario;
   paths_ = make_client_paths(scenario, *host_, [&](size_t link_index) {
-    const NetworkPath path{.remote = get_gateway_address(
-                               options_.get_node_address(scenario.links[link_index].upstream_host_index)),
-                           .socket_index = static_cast<uint16_t>(get_interface_index(scenario, link_index))};
-    links_.push_back(std::make_unique<EmulatedLink>(
-        context, scenario.links[link_index], options_.get_port_factory(link_index), timer_,
-        [this, path](TimePoint arrival_time, ByteSpan datagram, EcnCodepoint ecn) {
-          receive_datagram(arrival_time, path.copy_with_ecn(ecn), datagram);
-        }));
-    lookahead_ = std::min(lookahead_, scenario.links[link_index].parameters.downlink.get_min_delay() / 2);
-    path_links_[path] = links_.back().get();
-    return path;
+    return NetworkPath{.remote = get_gateway_address(
+                           options_.get_node_address(scenario.links[link_index].upstream_host_index)),
+                       .socket_index = static_cast<uint16_t>(get_interface_index(scenario, link_index))};
   });
+  for (const size_t link_index : host_->link_indices) {
+    const LinkParameters& parameters = scenario.links[link_index].parameters;
+    limit_tick(context.reactor, parameters);
+    lookahead_ = std::min(lookahead_, parameters.downlink.get_min_delay() / 2);
+    if (options_.hop_plan->has_route(link_index))
+      adopt_access_hop(options_.hop_plan->routes[link_index].back());
+  }
+}
+
+void SinkClient::adopt_access_hop(uint32_t hop_index) {
+  for (const Direction direction : kDirections) {
+    LocalHop& hop = options_.hops->get_hop(get_directed_index(hop_index, direction));
+    const Duration delay =
+        options_.hop_plan->hops[hop_index].parameters.get_direction(direction).get_min_delay();
+    hop.timer = &timer_;
+    // A downlink hop is due when its next packet can arrive, and an uplink hop at its next event.
+    hop.slack = direction == Direction::kDownlink ? std::max(delay + hop.time_offset, 0ns) : hop.time_offset;
+    (direction == Direction::kDownlink ? downlink_hops_ : uplink_hops_).push_back(&hop);
+  }
 }
 
 void SinkClient::schedule_arrival() {
@@ -85,63 +96,59 @@ void SinkClient::report_counters(TimePoint now) {
 
 MutableByteSpan SinkClient::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
   send_outgoing_burst();
-  outgoing_.path = path;
-  outgoing_.datagram_bytes = size_bytes;
-  outgoing_.bytes.resize(size_bytes * count);
-  return outgoing_.bytes;
+  outgoing_ = {path, size_bytes, SharedBytes(size_bytes * count)};
+  return outgoing_->bytes.get_mutable_bytes();
+}
+
+EmulatedLink* SinkClient::find_or_create_link(const NetworkPath& path) {
+  const auto entry = std::ranges::find(links_, path, &OpenLink::path);
+  if (entry != links_.end()) return entry->link;
+  // A referral can name a router to which the client has no link.
+  EmulatedLink* link = options_.create_link(host_->link_indices.at(path.socket_index), path.remote);
+  if (link == nullptr) return nullptr;
+  link->attach_downstream_end(arrivals_, timer_, links_.size());
+  links_.push_back({{.remote = path.remote, .socket_index = path.socket_index}, link});
+  return link;
 }
 
 void SinkClient::send_outgoing_burst() {
-  // A referral can name a router to which the client has no link.
-  if (const auto link = path_links_.find(outgoing_.path);
-      link != path_links_.end() && !outgoing_.bytes.empty()) {
-    if (std::ranges::count(open_links_, link->second) == 0) open_links_.push_back(link->second);
-    link->second->open_link();
-    for (size_t offset = 0; offset < outgoing_.bytes.size(); offset += outgoing_.datagram_bytes) {
-      link->second->send_uplink(node_time_,
-                                ByteSpan(outgoing_.bytes).subspan(offset, outgoing_.datagram_bytes),
-                                outgoing_.path.ecn);
-    }
-  }
-  outgoing_.bytes.clear();
+  if (!outgoing_) return;
+  if (EmulatedLink* link = find_or_create_link(outgoing_->path))
+    link->send_uplink(node_time_, outgoing_->bytes, outgoing_->datagram_bytes, outgoing_->path.ecn);
+  outgoing_.reset();
 }
 
 void SinkClient::handle_timer(TimePoint now) {
-  if (get_next_event_time() <= now) {
-    for (TimePoint time = std::max(now, node_time_); time <= now + lookahead_;
-         time = std::max(get_next_event_time(), time + context_->reactor.get_tick())) {
-      handle_events(time);
-    }
+  timer_.deadline = TimePoint::min();  // The packets of this call schedule nothing.
+  for (LocalHop* hop : downlink_hops_) options_.hops->run_hop(*hop, now + hop->time_offset + 1ns);
+  const Duration min_poll_interval = std::min(context_->reactor.get_tick(), lookahead_);
+  for (TimePoint time = std::max({now, node_time_ + min_poll_interval, get_next_event_time()});
+       time <= now + lookahead_;
+       time = std::max(get_next_event_time(), time + context_->reactor.get_tick())) {
+    handle_events(time);
   }
-  TimePoint wake_time = get_next_event_time();
-  for (EmulatedLink* link : open_links_) {
-    link->deliver_uplink(now);
-    wake_time = std::min(wake_time, link->get_next_uplink_time());
+  // The client sends nothing before either time.
+  for (LocalHop* hop : uplink_hops_)
+    options_.hops->run_hop(*hop, std::max(now, node_time_ + min_poll_interval) + 1ns);
+  TimePoint wake_time = std::max(get_next_event_time(), node_time_);
+  for (const std::vector<LocalHop*>* hops : {&downlink_hops_, &uplink_hops_}) {
+    for (const LocalHop* hop : *hops) wake_time = std::min(wake_time, hop->get_deadline());
   }
+  timer_.deadline = kNoDeadline;
   context_->reactor.schedule_timer(timer_, wake_time);
-}
-
-EmulatedLink* SinkClient::find_next_link() const {
-  const auto link = std::ranges::min_element(open_links_, {}, &EmulatedLink::get_next_downlink_time);
-  return link == open_links_.end() || (*link)->get_next_downlink_time() == kNoDeadline ? nullptr : *link;
-}
-
-TimePoint SinkClient::get_next_event_time() const {
-  const EmulatedLink* link = find_next_link();
-  return link == nullptr
-             ? poll_time_
-             : std::min(poll_time_, std::max(link->get_next_downlink_time(), input_gate_.get_read_time()));
 }
 
 void SinkClient::handle_events(TimePoint time) {
   const TimePoint last_poll_time = node_time_;
-  for (EmulatedLink* link = find_next_link(); link != nullptr && link->get_next_downlink_time() <= time;
-       link = find_next_link()) {
+  while (arrivals_.get_front_time() <= time) {
+    const LinkPacket packet = arrivals_.pop_packet();
+    arrivals_.prefetch_front();
     // The wait that the client has chosen is no lag, unless its last poll should have had the packet.
-    const TimePoint arrival_time = link->get_next_downlink_time();
     const Duration chosen_wait =
-        arrival_time > last_poll_time ? std::max(input_gate_.get_read_time() - arrival_time, 0ns) : 0ns;
-    link->deliver_downlink(time - chosen_wait, arrival_time);
+        packet.time > last_poll_time ? std::max(input_gate_.get_read_time() - packet.time, 0ns) : 0ns;
+    const OpenLink& link = links_[packet.tag];
+    if (link.link->accept_downlink_packet(time - chosen_wait, packet))
+      receive_datagram(packet.time, link.path.copy_with_ecn(packet.ecn), packet.datagram.get_bytes());
   }
   poll_time_ = kNoDeadline;
   if (is_finished_ || state_.is_crashed || state_.is_paused) return;

@@ -4,6 +4,7 @@
 #include "client/fetch_node.hpp"
 #include "testbed/emulator/deferred_executor.hpp"
 #include "testbed/emulator/emulated_link.hpp"
+#include "testbed/emulator/hop_forwarder.hpp"
 #include "testbed/faults/fault_state.hpp"
 #include "testbed/link/input_gate.hpp"
 #include "testbed/tcp_model/tcp_model_node.hpp"
@@ -16,8 +17,12 @@ struct SinkClientOptions {
   ClientRecord* record = nullptr;
   ClientMeter* meter = nullptr;
   std::shared_ptr<const TrustStore> trust_store;
-  std::function<PortFactory(size_t link_index)> get_port_factory;
+  const HopPlan* hop_plan = nullptr;
+  HopForwarder* hops = nullptr;
   std::function<SocketAddress(size_t host_index)> get_node_address;
+
+  /// Creates the link from an interface to the router with the gateway `address`, or returns nullptr.
+  std::function<EmulatedLink*(size_t primary_link_index, const SocketAddress& address)> create_link;
 
   /// It must call SinkClient::stop_client().
   std::function<void(TimePoint, Outcome, std::string error_message)> handle_outcome;
@@ -26,9 +31,6 @@ struct SinkClientOptions {
 class SinkClient final : private DatagramSink {
  public:
   SinkClient(WorkerContext& context, SinkClientOptions options);
-
-  /// `router_index` is an index into the result of Scenario::list_host_links().
-  [[nodiscard]] EmulatedLink& get_link(size_t router_index) { return *links_[router_index]; }
 
   /// Call it once time 0 is known.
   void schedule_arrival();
@@ -56,22 +58,29 @@ class SinkClient final : private DatagramSink {
     std::vector<std::pair<NetworkPath, Bytes>> paused_datagrams;
   };
 
+  struct OpenLink {
+    NetworkPath path;
+    EmulatedLink* link = nullptr;
+  };
+
   struct OutgoingBurst {
     NetworkPath path;
     size_t datagram_bytes = 0;
-    Bytes bytes;
+    SharedBytes bytes;
   };
 
+  /// The client runs the hop whenever it wakes, which saves most wake-ups of the hop.
+  void adopt_access_hop(uint32_t hop_index);
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
+  EmulatedLink* find_or_create_link(const NetworkPath& path);
   void send_outgoing_burst();
 
-  /// Once an event is due, also handles those of the next `lookahead_`, each at its modelled time, while the
-  /// client's state is in the CPU cache. See journal/cluster-runs.md.
+  /// Also handles the events of the next `lookahead_`, each at its modelled time, while the client's state is
+  /// in the CPU cache. See journal/cluster-runs.md.
   void handle_timer(TimePoint now);
-
-  /// Returns the open link whose next packet arrives first, or nullptr if none has a packet.
-  [[nodiscard]] EmulatedLink* find_next_link() const;
-  [[nodiscard]] TimePoint get_next_event_time() const;
+  [[nodiscard]] TimePoint get_next_event_time() const {
+    return std::min(poll_time_, std::max(arrivals_.get_front_time(), input_gate_.get_read_time()));
+  }
   void handle_events(TimePoint time);
   void receive_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
   void start_process();
@@ -85,9 +94,10 @@ class SinkClient final : private DatagramSink {
   Timer timer_;
   Duration lookahead_;
   TimePoint poll_time_ = kNoDeadline;
-  std::vector<std::unique_ptr<EmulatedLink>> links_;
-  std::vector<EmulatedLink*> open_links_;  ///< A client with discovery uses few of its links.
-  std::map<NetworkPath, EmulatedLink*> path_links_;
+  std::vector<OpenLink> links_;  ///< By LinkPacket::tag.
+  std::vector<LocalHop*> downlink_hops_;
+  std::vector<LocalHop*> uplink_hops_;
+  ArrivalQueue arrivals_;
   std::vector<PathOptions> paths_;
   std::unique_ptr<Process> process_;
   HostState state_;
@@ -95,7 +105,7 @@ class SinkClient final : private DatagramSink {
   bool is_finished_ = false;
   TimePoint node_time_;
   InputGate input_gate_;
-  OutgoingBurst outgoing_;
+  std::optional<OutgoingBurst> outgoing_;
 };
 
 }  // namespace rankcast::testbed

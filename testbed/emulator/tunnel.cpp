@@ -1,28 +1,37 @@
 #include "testbed/emulator/tunnel.hpp"
 
 #include "base/serialization.hpp"
+#include "io/system.hpp"
 
 namespace rankcast::testbed {
 namespace {
 
-constexpr uint8_t kTunnelVersion = 2;
+constexpr uint8_t kTunnelVersion = 3;
 
 /// IPv6 and UDP headers, and the header of an entry.
 constexpr size_t kMaxOverheadBytes = 48 + 8;
 
+constexpr size_t kSendTimeOffset = 19;
+
+/// The offset of two clocks may rise by 1 part in this many, which exceeds the drift of any usual clock.
+constexpr int kClockDriftDivisor = 2000;
+
+/// Times of this size cannot overflow in sums.
+constexpr uint64_t kTimeMask = UINT64_MAX >> 3U;
+
 class TunnelPort final : public Port {
  public:
-  TunnelPort(Tunnel& tunnel, size_t shard_index, size_t link_index)
-      : tunnel_(&tunnel), shard_index_(shard_index), link_index_(link_index) {}
+  TunnelPort(Tunnel& tunnel, size_t shard_index, size_t channel_index)
+      : tunnel_(&tunnel), shard_index_(shard_index), channel_index_(channel_index) {}
 
   void send_datagram(ByteSpan datagram, EcnCodepoint ecn) override {
-    tunnel_->send_datagram(shard_index_, link_index_, datagram, ecn);
+    tunnel_->send_entry(shard_index_, channel_index_, {}, datagram, ecn);
   }
 
  private:
   Tunnel* tunnel_;
   size_t shard_index_;
-  size_t link_index_;
+  size_t channel_index_;
 };
 
 }  // namespace
@@ -32,7 +41,8 @@ std::optional<TunnelFrame> parse_tunnel_frame(ByteSpan bytes) {
   if (reader.read_integer<uint8_t>() != kTunnelVersion) return std::nullopt;
   TunnelFrame frame{.run_id = reader.read_integer<uint64_t>(),
                     .shard_index = reader.read_integer<uint16_t>(),
-                    .first_sequence_number = reader.read_integer<uint64_t>()};
+                    .first_sequence_number = reader.read_integer<uint64_t>(),
+                    .send_time = TimePoint(Duration(reader.read_integer<uint64_t>() & kTimeMask))};
   while (reader.get_remaining_size() > 0) {
     frame.entries.push_back({reader.read_varint(),
                              static_cast<EcnCodepoint>(reader.read_integer<uint8_t>() & 3U),
@@ -42,32 +52,31 @@ std::optional<TunnelFrame> parse_tunnel_frame(ByteSpan bytes) {
   return frame;
 }
 
+Duration RemoteClock::update_offset(TimePoint send_time, TimePoint receive_time) {
+  const Duration max_drift = (receive_time - std::exchange(update_time_, receive_time)) / kClockDriftDivisor;
+  offset_ = std::min(receive_time - send_time, offset_ ? *offset_ + max_drift : Duration::max());
+  return *offset_;
+}
+
 Tunnel::Tunnel(Reactor& reactor, TunnelOptions options)
     : reactor_(&reactor),
       options_(std::move(options)),
       socket_index_(
           reactor.open_socket(options_.shard_addresses[options_.shard_index],
-                              [this](TimePoint receive_time, const SocketAddress& /*source*/, ByteSpan bytes,
-                                     EcnCodepoint /*ecn*/) { receive_frame(receive_time, bytes); })),
-      shards_(options_.shard_addresses.size()) {
-  flush_timer_.callback = [this](TimePoint /*now*/) {
-    for (const size_t shard_index : pending_shard_indices_) send_frame(shard_index);
-    pending_shard_indices_.clear();
-  };
+                              make_message_receiver(std::bind_front(&Tunnel::receive_frame, this)))),
+      shards_(options_.shard_addresses.size()) {}
+
+std::unique_ptr<Port> Tunnel::open_port(size_t remote_shard_index, size_t channel_index) {
+  return std::make_unique<TunnelPort>(*this, remote_shard_index, channel_index);
 }
 
-std::unique_ptr<Port> Tunnel::open_port(size_t remote_shard_index, size_t link_index, PortReceiver receiver) {
-  set_receiver(link_index, std::move(receiver));
-  return std::make_unique<TunnelPort>(*this, remote_shard_index, link_index);
-}
-
-void Tunnel::send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram,
-                           EcnCodepoint ecn) {
+void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
+                        EcnCodepoint ecn) {
   RemoteShard& shard = shards_[remote_shard_index];
+  const size_t size_bytes = header.size() + datagram.size();
   if (shard.frame.empty()) {
     pending_shard_indices_.push_back(remote_shard_index);
-    reactor_->schedule_timer(flush_timer_, {});
-  } else if (shard.frame.size() + datagram.size() + kMaxOverheadBytes > options_.mtu_bytes) {
+  } else if (shard.frame.size() + size_bytes + kMaxOverheadBytes > options_.mtu_bytes) {
     send_frame(remote_shard_index);
   }
   ByteWriter writer(shard.frame);
@@ -76,18 +85,27 @@ void Tunnel::send_datagram(size_t remote_shard_index, size_t link_index, ByteSpa
     writer.write_integer(options_.run_id);
     writer.write_integer(static_cast<uint16_t>(options_.shard_index));
     writer.write_integer(shard.sent_count);
+    writer.write_integer(uint64_t{0});  // See send_frame().
   }
-  writer.write_varint(link_index);
+  writer.write_varint(channel_index);
   writer.write_integer(static_cast<uint8_t>(ecn));
-  writer.write_sized_bytes(datagram);
+  writer.write_varint(size_bytes);
+  writer.write_bytes(header);
+  writer.write_bytes(datagram);
   ++shard.sent_count;
+}
+
+void Tunnel::flush_frames() {
+  for (const size_t shard_index : pending_shard_indices_) send_frame(shard_index);
+  pending_shard_indices_.clear();
 }
 
 uint64_t Tunnel::take_lost_count() {
   return static_cast<uint64_t>(std::max<int64_t>(std::exchange(lost_count_, 0), 0));
 }
 
-void Tunnel::receive_frame(TimePoint receive_time, ByteSpan bytes) {
+void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source*/, ByteSpan bytes,
+                           EcnCodepoint /*ecn*/) {
   const std::optional<TunnelFrame> frame = parse_tunnel_frame(bytes);
   if (!frame || frame->run_id != options_.run_id || frame->shard_index >= shards_.size()) return;
   uint64_t& next_sequence_number = shards_[frame->shard_index].next_sequence_number;
@@ -96,14 +114,21 @@ void Tunnel::receive_frame(TimePoint receive_time, ByteSpan bytes) {
   // A reordered frame makes the difference negative, which cancels the gap that it left.
   lost_count_ += static_cast<int64_t>(
       end_sequence_number - std::exchange(next_sequence_number, end_sequence_number) - frame->entries.size());
-  for (const TunnelFrame::Entry& entry : frame->entries) {
-    if (const auto receiver = receivers_.find(entry.link_index); receiver != receivers_.end())
-      receiver->second(receive_time, entry.datagram, entry.ecn);
+  const Duration clock_offset =
+      shards_[frame->shard_index].clock.update_offset(frame->send_time, receive_time);
+  const SharedBytes copy(bytes);
+  for (const auto& [channel_index, ecn, datagram] : frame->entries) {
+    const auto receiver = receivers_.find(channel_index);
+    if (receiver == receivers_.end()) continue;
+    receiver->second(copy.share_part(static_cast<size_t>(datagram.data() - bytes.data()), datagram.size()),
+                     ecn, clock_offset);
   }
 }
 
 void Tunnel::send_frame(size_t remote_shard_index) {
   Bytes& frame = shards_[remote_shard_index].frame;
+  store_big_endian(&frame[kSendTimeOffset],
+                   static_cast<uint64_t>(get_current_time().time_since_epoch().count()), sizeof(uint64_t));
   reactor_->get_counters().tunnel_bytes += frame.size();
   reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame,
                           EcnCodepoint::kNotEct);

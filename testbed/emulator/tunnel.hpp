@@ -1,17 +1,22 @@
 // Carries the datagrams of the links between shards, many per UDP datagram.
 //
-// Format: version (1 byte), run ID (8), sender's shard index (2), number of datagrams that the sender has
-// sent to this shard before (8). Then, per datagram: link index (varint), ECN codepoint (1), size (varint),
-// bytes. The index after the last link carries the packets between hops, and the indices after that
-// carry the datagrams for the public address of each host. The next one carries the index of a shard
-// that has finished.
+// Format: version (1 byte), run ID (8), sender's shard index (2), number of entries that the sender has sent
+// to this shard before (8), sender's time in ns (8). Then, per entry: channel index (varint), ECN codepoint
+// (1), size (varint), bytes.
 #pragma once
 
 #include <unordered_map>
 
 #include "testbed/emulator/port.hpp"
+#include "testbed/link/shared_bytes.hpp"
 
 namespace rankcast::testbed {
+
+inline constexpr size_t kPacketChannel = 0;      ///< Carries the packets of links.
+inline constexpr size_t kCompletionChannel = 1;  ///< Carries the index of a shard that has finished.
+
+/// Carries the datagrams for the public address of a host.
+constexpr size_t get_gateway_channel(size_t host_index) { return 2 + host_index; }
 
 struct TunnelOptions {
   std::vector<SocketAddress> shard_addresses;
@@ -22,7 +27,7 @@ struct TunnelOptions {
 
 struct TunnelFrame {
   struct Entry {
-    size_t link_index = 0;
+    size_t channel_index = 0;
     EcnCodepoint ecn = EcnCodepoint::kNotEct;
     ByteSpan datagram;
   };
@@ -30,27 +35,49 @@ struct TunnelFrame {
   uint64_t run_id = 0;
   size_t shard_index = 0;
   uint64_t first_sequence_number = 0;
+  TimePoint send_time;
   std::vector<Entry> entries;
 };
 
 std::optional<TunnelFrame> parse_tunnel_frame(ByteSpan bytes);
 
+/// Converts the times of another machine. The least recent transit time counts as zero, so the jitter of the
+/// real network is lag, and does not become part of the emulated delays.
+class RemoteClock {
+ public:
+  /// Returns what to add to a time of the sender.
+  Duration update_offset(TimePoint send_time, TimePoint receive_time);
+
+ private:
+  std::optional<Duration> offset_;
+  TimePoint update_time_;
+};
+
 /// One per emulator thread. It exchanges frames with the thread of the same index in each other shard.
 class Tunnel {
  public:
+  /// `clock_offset` converts a time of the sender.
+  using Receiver = std::function<void(SharedBytes bytes, EcnCodepoint ecn, Duration clock_offset)>;
+
   Tunnel(Reactor& reactor, TunnelOptions options);
   Tunnel(const Tunnel&) = delete;
   Tunnel& operator=(const Tunnel&) = delete;
 
-  /// Returns this shard's end of a link. `receiver` is called until the link's port is opened again.
-  std::unique_ptr<Port> open_port(size_t remote_shard_index, size_t link_index, PortReceiver receiver);
+  /// Returns a port that only sends.
+  std::unique_ptr<Port> open_port(size_t remote_shard_index, size_t channel_index);
 
-  void set_receiver(size_t link_index, PortReceiver receiver) {
-    receivers_[link_index] = std::move(receiver);
+  void set_receiver(size_t channel_index, Receiver receiver) {
+    receivers_[channel_index] = std::move(receiver);
   }
-  void send_datagram(size_t remote_shard_index, size_t link_index, ByteSpan datagram, EcnCodepoint ecn);
 
-  /// Returns the number of datagrams that were lost between the shards since the last call.
+  /// The entry consists of `header` and `datagram`.
+  void send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
+                  EcnCodepoint ecn);
+
+  /// Sends the frames that are not full. Call it once per tick.
+  void flush_frames();
+
+  /// Returns the number of entries that were lost between the shards since the last call.
   uint64_t take_lost_count();
 
  private:
@@ -58,9 +85,10 @@ class Tunnel {
     Bytes frame;
     uint64_t sent_count = 0;
     uint64_t next_sequence_number = 0;
+    RemoteClock clock;
   };
 
-  void receive_frame(TimePoint receive_time, ByteSpan bytes);
+  void receive_frame(TimePoint receive_time, const SocketAddress& source, ByteSpan bytes, EcnCodepoint ecn);
   void send_frame(size_t remote_shard_index);
 
   Reactor* reactor_;
@@ -68,8 +96,7 @@ class Tunnel {
   uint16_t socket_index_;
   std::vector<RemoteShard> shards_;
   std::vector<size_t> pending_shard_indices_;
-  std::unordered_map<size_t, PortReceiver> receivers_;
-  Timer flush_timer_;
+  std::unordered_map<size_t, Receiver> receivers_;
   int64_t lost_count_ = 0;
 };
 

@@ -6,8 +6,10 @@ namespace {
 /// A finished client keeps its sockets for this long, so that its closing packets arrive.
 constexpr Duration kCloseDelay = 3s;
 
-/// Limits the descriptors of a shard with a bootstrap router. It exceeds the keepalive interval of a fetch.
-constexpr Duration kRemoteRouterIdleTimeout = 1500ms;
+// These limit the descriptors for the clients of other shards. The first exceeds the keepalive interval of a
+// fetch, and applies to a bootstrap router, which redirects every client.
+constexpr Duration kBootstrapIdleTimeout = 1500ms;
+constexpr Duration kRemoteClientIdleTimeout = 2 * kNatTimeout;
 
 constexpr Duration kSampleInterval = from_seconds(kSeriesIntervalS);
 
@@ -26,80 +28,102 @@ Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<W
     : options_(&options),
       scenario_(options.scenario),
       tunnel_(open_tunnel(context_.reactor, options.tunnel, thread_index)),
-      hops_(context_.reactor, {.plan = &options.hop_plan,
+      hops_(context_.reactor, {.scenario = scenario_,
+                               .plan = &options.hop_plan,
+                               .positions = &options.hop_positions,
                                .placement = &options.placement,
                                .location = {options.tunnel.shard_index, thread_index},
                                .tunnel = tunnel_.get(),
                                .post_packets =
-                                   [&workers](size_t index, std::vector<LinkPacket> packets) {
-                                     workers[index].post_packets(std::move(packets));
+                                   [&workers](size_t index, std::vector<LinkPacket>& packets) {
+                                     workers[index].mailbox_.post_packets(packets);
                                    },
-                               .deliver_packet =
-                                   [this](LinkPacket&& packet) {
-                                     EmulatedLink& link = *links_.at(packet.flow_id / 2);
-                                     link.receive_routed_packet(std::move(packet));
-                                   }}) {
-  if (tunnel_ && thread_index == 0)
-    completion_.emplace(context_.reactor, *tunnel_, options.tunnel,
-                        scenario_->links.size() + 1 + scenario_->hosts.size());
-}
-
-void Worker::post_packets(std::vector<LinkPacket> packets) {
-  context_.reactor.post_task([this, packets = std::move(packets)](TimePoint /*now*/) mutable {
-    for (LinkPacket& packet : packets) hops_.forward_packet(std::move(packet));
+                               .get_link_receiver =
+                                   [this](size_t link_index) {
+                                     return [&link = get_link(link_index)](LinkPacket&& packet) {
+                                       link.receive_packet(std::move(packet));
+                                     };
+                                   }}),
+      mailbox_(context_.reactor, [this](LinkPacket&& packet) { hops_.dispatch_packet(std::move(packet)); }) {
+  if (tunnel_ && thread_index == 0) completion_.emplace(context_.reactor, *tunnel_, options.tunnel);
+  context_.reactor.set_tick_handler([this] {
+    hops_.flush_packets();
+    if (tunnel_) tunnel_->flush_frames();
   });
 }
 
-void Worker::register_link(size_t link_index, EmulatedLink& link) {
-  links_[link_index] = &link;
-  if (options_->hop_plan.has_route(link_index))
-    link.set_route(link_index, std::bind_front(&HopForwarder::forward_packet, &hops_));
+EmulatedLink& Worker::get_link(size_t link_index) {
+  if (const auto entry = links_.find(link_index); entry != links_.end()) return entry->second;
+  const ScenarioLink scenario_link = scenario_->make_link(link_index);
+  const bool has_local_client = options_->is_local_host(scenario_link.downstream_host_index);
+  EmulatedLinkOptions options{
+      .link_index = link_index,
+      .has_hops = options_->hop_plan.has_route(scenario_->get_primary_index(link_index)),
+      .make_upstream_port = get_node_port_factory(scenario_link)};
+  if (options.has_hops || !has_local_client || !options_->is_local_host(scenario_link.upstream_host_index))
+    options.forward_packet = [this](LinkPacket&& packet) { hops_.forward_packet(std::move(packet)); };
+  if (!has_local_client && scenario_link.service_area_index) {
+    options.idle_timeout = kRemoteClientIdleTimeout;
+    if (scenario_link.remote_rtt && scenario_link.bootstrap_index)
+      options.initial_idle_timeout = kBootstrapIdleTimeout;
+  }
+  EmulatedLink& link =
+      links_.try_emplace(link_index, context_, scenario_link, std::move(options)).first->second;
+  if (is_backbone_link(link_index)) link.set_rate_factor(backbone_rate_factor_);
+  for (const Fault* fault : active_faults_.get_faults()) apply_link_fault(*fault, link_index, link, false);
+  return link;
+}
+
+bool Worker::is_backbone_link(size_t link_index) const {
+  return scenario_->hosts[scenario_->get_link_ends({link_index, Direction::kDownlink}).second].role !=
+         HostRole::kClient;
+}
+
+EmulatedLink* Worker::create_client_link(size_t primary_link_index, const SocketAddress& gateway_address) {
+  const auto router = options_->gateway_host_indices.find(gateway_address);
+  if (router == options_->gateway_host_indices.end()) return nullptr;
+  const std::optional<size_t> link_index = scenario_->find_link(primary_link_index, router->second);
+  if (!link_index) return nullptr;
+  add_client_link(clients_.at(scenario_->links[primary_link_index].downstream_host_index), *link_index);
+  return &get_link(*link_index);
+}
+
+void Worker::add_client_link(Client& client, size_t link_index) {
+  client.links.push_back(&get_link(link_index));
+  client.links.back()->set_meter(client.meter, get_interface_index(*scenario_, link_index));
 }
 
 SocketAddress Worker::add_process_link(size_t link_index) {
-  const ScenarioLink& scenario_link = scenario_->links[link_index];
-  ProcessLink& link = process_links_.emplace_back(context_, scenario_link, get_port_factory(link_index),
-                                                  scenario_->hosts[scenario_link.downstream_host_index].role);
-  link.get_link().open_link();
-  register_link(link_index, link.get_link());
-  return link.get_address();
-}
-
-void Worker::add_remote_link(size_t link_index) {
-  const ScenarioLink& scenario_link = scenario_->links[link_index];
-  const size_t host_index = scenario_link.downstream_host_index;
-  remote_links_.try_emplace(
-      link_index, context_.reactor,
-      std::bind_front(&Tunnel::open_port, tunnel_.get(), options_->placement.host_shard_indices[host_index],
-                      link_index),
-      get_node_port_factory(scenario_link),
-      scenario_link.remote_rtt ? std::optional(kRemoteRouterIdleTimeout) : std::nullopt);
+  const HostRole role = scenario_->hosts[scenario_->links[link_index].downstream_host_index].role;
+  return process_ends_.emplace_back(context_.reactor, get_link(link_index), role).get_address();
 }
 
 Port& Worker::add_gateway_port(size_t host_index) {
-  const size_t tunnel_index = scenario_->links.size() + 1 + host_index;
-  const auto discard_datagram = [](TimePoint /*now*/, ByteSpan /*datagram*/, EcnCodepoint /*ecn*/) {};
+  const size_t channel_index = get_gateway_channel(host_index);
   if (!options_->is_local_host(host_index)) {
-    return *gateway_ports_.emplace_back(tunnel_->open_port(options_->placement.host_shard_indices[host_index],
-                                                           tunnel_index, discard_datagram));
+    return *gateway_ports_.emplace_back(
+        tunnel_->open_port(options_->placement.host_shard_indices[host_index], channel_index));
   }
+  const auto discard_message = [](TimePoint /*now*/, const ReceivedMessage& /*message*/) {};
   Port& port = *gateway_ports_.emplace_back(
-      get_node_port_factory({.upstream_host_index = host_index})(discard_datagram));
+      get_node_port_factory({.upstream_host_index = host_index})(discard_message));
   if (tunnel_) {
-    tunnel_->set_receiver(tunnel_index, [&port](TimePoint /*now*/, ByteSpan datagram, EcnCodepoint ecn) {
-      port.send_datagram(datagram, ecn);
-    });
+    tunnel_->set_receiver(channel_index,
+                          [&port](const SharedBytes& datagram, EcnCodepoint ecn, Duration /*clock_offset*/) {
+                            port.send_datagram(datagram.get_bytes(), ecn);
+                          });
   }
   return port;
 }
 
 SocketAddress Worker::add_publisher_link(size_t origin_index) {
-  static const ScenarioLink kUnimpairedLink;
-  ProcessLink& link = process_links_.emplace_back(
-      context_, kUnimpairedLink, get_node_port_factory({.upstream_host_index = origin_index}));
-  link.get_link().open_link();
-  publisher_links_.emplace_back(origin_index, &link.get_link());
-  return link.get_address();
+  const ScenarioLink unimpaired_link{.upstream_host_index = origin_index};
+  const auto entry = publisher_links_.emplace(
+      std::piecewise_construct, std::tuple(origin_index),
+      std::forward_as_tuple(
+          context_, unimpaired_link,
+          EmulatedLinkOptions{.make_upstream_port = get_node_port_factory(unimpaired_link)}));
+  return process_ends_.emplace_back(context_.reactor, entry->second, HostRole::kRouter).get_address();
 }
 
 void Worker::add_client(size_t host_index) {
@@ -114,29 +138,27 @@ void Worker::add_client(size_t host_index) {
                           .record = &client.record,
                           .meter = &client.meter,
                           .trust_store = options_->trust_store,
-                          .get_port_factory = std::bind_front(&Worker::get_port_factory, this),
+                          .hop_plan = &options_->hop_plan,
+                          .hops = &hops_,
                           .get_node_address = options_->get_node_address,
+                          .create_link = std::bind_front(&Worker::create_client_link, this),
                           .handle_outcome = std::bind_front(&Worker::finish_fetch, this, host_index)});
   } else {
     // Unlike a hash_sink client, a process sees the lag in its packets' arrival times.
     context_.reactor.limit_tick(kMinTick);
+    for (const size_t link_index : scenario_->list_host_links(host_index))
+      add_client_link(client, link_index);
   }
-  const std::vector<size_t> link_indices = scenario_->list_host_links(host_index);
-  for (size_t index = 0; index < link_indices.size(); ++index) {
-    if (client.sink) register_link(link_indices[index], client.sink->get_link(index));
-    links_.at(link_indices[index])
-        ->set_meter(client.meter, get_interface_index(*scenario_, link_indices[index]));
-  }
-  client.close_timer.callback = [this, link_indices](TimePoint /*now*/) {
-    for (const size_t link_index : link_indices) links_.at(link_index)->close_link();
+  client.close_timer.callback = [&client](TimePoint /*now*/) {
+    for (EmulatedLink* link : client.links) link->close_link();
   };
 }
 
 void Worker::set_backbone_rate_factor(TimePoint now, double rate_factor) {
-  for (const auto& [link_index, link] : links_) {
-    if (scenario_->hosts[scenario_->links[link_index].downstream_host_index].role == HostRole::kClient)
-      continue;
-    link->set_rate_factor(rate_factor);
+  backbone_rate_factor_ = rate_factor;
+  for (auto& [link_index, link] : links_) {
+    if (!is_backbone_link(link_index)) continue;
+    link.set_rate_factor(rate_factor);
     if (options_->hop_plan.has_route(link_index))
       hops_.set_rate_factor(now, options_->hop_plan.routes[link_index].back(), rate_factor);
   }
@@ -146,7 +168,7 @@ void Worker::start_measurement(TimePoint time_zero) {
   context_.time_zero = time_zero;
   context_.reactor.take_counters();
   if (tunnel_) tunnel_->take_lost_count();
-  for (const auto& [link_index, link] : links_) link->start_measurement();
+  for (auto& [link_index, link] : links_) link.start_measurement();
   hops_.start_measurement(time_zero);
   for (const auto& [host_index, client] : clients_) {
     if (client.sink) client.sink->schedule_arrival();
@@ -167,7 +189,7 @@ void Worker::stop_measurement(TimePoint now) {
       finish_fetch(host_index, now, Outcome::kUnfinished, {});
   }
   is_stopped_ = true;
-  shared_links_ = hops_.list_records(scenario_->shared_links.size());
+  shared_links_ = hops_.list_records();
   fidelity_ = context_.reactor.take_counters();
   if (tunnel_) fidelity_.tunnel_drop_count = tunnel_->take_lost_count();
   fidelity_.unintended_drop_count += fidelity_.tunnel_drop_count;
@@ -209,17 +231,11 @@ void Worker::finish_process_fetch(size_t host_index, TimePoint end_time, Outcome
 RunRecord Worker::take_record() {
   RunRecord record{.shared_links = std::move(shared_links_),
                    .series = std::move(context_.series),
-                   .emulators = {fidelity_}};
+                   .emulators = {fidelity_},
+                   .remote_offered_bytes = std::move(offered_bytes_)};
   for (auto& [host_index, client] : clients_) record.clients.push_back(std::move(client.record));
   for (const auto& [host_index, node] : nodes_) record.nodes.emplace_back(node).node_index = host_index;
   return record;
-}
-
-PortFactory Worker::get_port_factory(size_t link_index) {
-  const size_t upstream_index = scenario_->links[link_index].upstream_host_index;
-  if (options_->is_local_host(upstream_index)) return get_node_port_factory(scenario_->links[link_index]);
-  return std::bind_front(&Tunnel::open_port, tunnel_.get(),
-                         options_->placement.host_shard_indices[upstream_index], link_index);
 }
 
 PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
@@ -227,7 +243,7 @@ PortFactory Worker::get_node_port_factory(const ScenarioLink& link) {
   if (scenario_->has_shared_address(link)) shared_ip = get_public_address(*link.shared_link_index);
   if (link.service_area_index)
     shared_ip = get_service_area_address(*link.service_area_index, link.address_index);
-  return [this, host_index = link.upstream_host_index, shared_ip](PortReceiver receiver) {
+  return [this, host_index = link.upstream_host_index, shared_ip](MessageReceiver receiver) {
     return std::make_unique<SocketPort>(context_.reactor, &context_.tcp_proxy,
                                         options_->get_node_address(host_index), std::move(receiver),
                                         shared_ip);
@@ -238,24 +254,26 @@ void Worker::finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome
   if (is_stopped_) return;
   Client& client = clients_.at(host_index);
   client.meter.finish_fetch(context_.get_time_s(end_time), outcome, std::move(error_message));
-  for (const size_t link_index : scenario_->list_host_links(host_index)) links_.at(link_index)->clear_meter();
+  for (EmulatedLink* link : client.links) link->clear_meter();
   context_.reactor.schedule_timer(client.close_timer, end_time + kCloseDelay);
   if (client.sink) client.sink->stop_client();
   ++progress_.finished_count;
 }
 
 void Worker::apply_link_faults(const Fault& fault, bool is_revert) {
-  for (const auto& [link_index, direction] : fault.link_directions) {
-    if (const auto link = links_.find(link_index); link != links_.end())
-      link->second->apply_fault(fault, direction, is_revert);
-    if (fault.action != FaultAction::kNatRebind || is_revert) continue;
-    if (const auto link = remote_links_.find(link_index); link != remote_links_.end())
-      link->second.rebind_address();
-  }
+  if (!active_faults_.apply_fault(fault, !is_revert)) return;
+  for (auto& [link_index, link] : links_) apply_link_fault(fault, link_index, link, is_revert);
   if (fault.action != FaultAction::kPartition) return;
-  for (const auto& [origin_index, link] : publisher_links_) {
+  for (auto& [origin_index, link] : publisher_links_) {
     if (std::ranges::count(fault.host_indices, origin_index) > 0)
-      link->apply_fault(fault, Direction::kDownlink, is_revert);
+      link.apply_fault(fault, Direction::kDownlink, is_revert);
+  }
+}
+
+void Worker::apply_link_fault(const Fault& fault, size_t link_index, EmulatedLink& link, bool is_revert) {
+  for (const Direction direction : kDirections) {
+    if (scenario_->is_link_affected(fault, {link_index, direction}))
+      link.apply_fault(fault, direction, is_revert);
   }
 }
 
@@ -268,13 +286,13 @@ void Worker::sample_counters(TimePoint now) {
       received_bytes += interface.bytes_received;
   }
   progress_.received_bytes = received_bytes;
-  for (const auto& [link_index, link] : links_) {
-    const LinkTraffic traffic = link->take_traffic();
+  for (auto& [link_index, link] : links_) {
+    const LinkTraffic traffic = link.take_traffic();
     for (const Direction direction : kDirections)
       count_link_traffic(time_s, {link_index, direction}, traffic);
   }
-  for (const auto& [origin_index, link] : publisher_links_) {
-    const uint64_t bytes_sent = link->take_traffic().bytes_sent[static_cast<size_t>(Direction::kDownlink)];
+  for (auto& [origin_index, link] : publisher_links_) {
+    const uint64_t bytes_sent = link.take_traffic().bytes_sent[static_cast<size_t>(Direction::kDownlink)];
     nodes_[origin_index].bytes_sent += bytes_sent;
     context_.series.add_value(Series::kOriginBytesSent, time_s, static_cast<double>(bytes_sent));
   }
@@ -284,14 +302,17 @@ void Worker::count_link_traffic(double time_s, LinkDirection link_direction, con
   const auto index = static_cast<size_t>(link_direction.direction);
   add_node_traffic(*scenario_, link_direction, traffic.bytes_sent[index], traffic.bytes_delivered[index],
                    nodes_);
-  if (traffic.bytes_sent[index] == 0) return;
+  if (traffic.bytes_sent[index] == 0 && traffic.bytes_delivered[index] == 0) return;
   const auto [sender_index, receiver_index] = scenario_->get_link_ends(link_direction);
   if (scenario_->hosts[sender_index].role == HostRole::kOrigin)
     context_.series.add_value(Series::kOriginBytesSent, time_s,
                               static_cast<double>(traffic.bytes_sent[index]));
-  if (scenario_->hosts[receiver_index].role == HostRole::kClient) {
+  if (scenario_->hosts[receiver_index].role != HostRole::kClient) return;
+  if (const auto client = clients_.find(receiver_index); client != clients_.end()) {
     add_client_traffic(*scenario_, link_direction.link_index, traffic.bytes_sent[index],
-                       traffic.bytes_delivered[index], clients_.at(receiver_index).record);
+                       traffic.bytes_delivered[index], client->second.record);
+  } else {
+    offered_bytes_[receiver_index] += traffic.bytes_sent[index];
   }
 }
 

@@ -5,10 +5,11 @@
 #include <atomic>
 
 #include "testbed/emulator/hop_forwarder.hpp"
-#include "testbed/emulator/remote_link.hpp"
+#include "testbed/emulator/packet_mailbox.hpp"
 #include "testbed/emulator/router_gateway.hpp"
 #include "testbed/emulator/shard_completion.hpp"
 #include "testbed/emulator/sink_client.hpp"
+#include "testbed/faults/active_link_faults.hpp"
 
 namespace rankcast::testbed {
 
@@ -23,6 +24,10 @@ struct EmulatorOptions {
   TunnelOptions tunnel;
   std::function<SocketAddress(size_t host_index)> get_node_address;
   std::shared_ptr<const TrustStore> trust_store;
+
+  // The emulator derives these.
+  std::vector<HopPosition> hop_positions;
+  std::map<SocketAddress, size_t> gateway_host_indices;
 
   [[nodiscard]] bool is_local_host(size_t host_index) const {
     return placement.host_shard_indices[host_index] == tunnel.shard_index;
@@ -48,9 +53,6 @@ class Worker {
 
   /// Adds a link whose downstream host is a local process. Returns the address that the process sends to.
   SocketAddress add_process_link(size_t link_index);
-
-  /// Adds the upstream end of a link that another shard emulates.
-  void add_remote_link(size_t link_index);
 
   /// Returns the port through which a gateway reaches its router, which may be in another shard.
   Port& add_gateway_port(size_t host_index);
@@ -84,12 +86,16 @@ class Worker {
     ClientRecord record;
     ClientMeter meter;
     std::unique_ptr<SinkClient> sink;
+    std::vector<EmulatedLink*> links;
     Timer close_timer;
   };
 
-  void post_packets(std::vector<LinkPacket> packets);
-  void register_link(size_t link_index, EmulatedLink& link);
-  PortFactory get_port_factory(size_t link_index);
+  /// Creates the link, with the active faults, if this thread has not used it before.
+  EmulatedLink& get_link(size_t link_index);
+  EmulatedLink* create_client_link(size_t primary_link_index, const SocketAddress& gateway_address);
+  void add_client_link(Client& client, size_t link_index);
+  void apply_link_fault(const Fault& fault, size_t link_index, EmulatedLink& link, bool is_revert);
+  [[nodiscard]] bool is_backbone_link(size_t link_index) const;
   PortFactory get_node_port_factory(const ScenarioLink& link);
   void finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome, std::string error_message);
   void apply_link_faults(const Fault& fault, bool is_revert);
@@ -102,12 +108,15 @@ class Worker {
   std::unique_ptr<Tunnel> tunnel_;
   HopForwarder hops_;
   std::optional<ShardCompletion> completion_;
-  std::deque<ProcessLink> process_links_;
+  PacketMailbox mailbox_;
   std::unordered_map<size_t, Client> clients_;
-  std::unordered_map<size_t, EmulatedLink*> links_;
-  std::unordered_map<size_t, RemoteLink> remote_links_;
+  std::unordered_map<size_t, EmulatedLink> links_;
+  std::multimap<size_t, EmulatedLink> publisher_links_;  ///< By origin.
+  std::deque<ProcessEnd> process_ends_;
   std::vector<std::unique_ptr<Port>> gateway_ports_;
-  std::vector<std::pair<size_t, EmulatedLink*>> publisher_links_;  ///< With their origins.
+  ActiveLinkFaults active_faults_;
+  double backbone_rate_factor_ = 1;
+  std::map<size_t, uint64_t> offered_bytes_;  ///< See RunRecord.
   std::map<size_t, NodeRecord> nodes_;
   std::vector<SharedLinkRecord> shared_links_;
   Timer sample_timer_;

@@ -56,7 +56,7 @@ std::vector<FaultEvent> list_fault_events(const Scenario& scenario, size_t conte
 }
 
 size_t get_interface_index(const Scenario& scenario, size_t link_index) {
-  link_index = scenario.links[link_index].primary_link_index.value_or(link_index);
+  link_index = scenario.get_primary_index(link_index);
   const auto& link_indices = scenario.hosts[scenario.links[link_index].downstream_host_index].link_indices;
   return static_cast<size_t>(std::ranges::find(link_indices, link_index) - link_indices.begin());
 }

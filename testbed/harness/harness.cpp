@@ -349,6 +349,10 @@ Result<> check_run_options(const Scenario& scenario, const RunOptions& options) 
     return make_error(kCode, "cannot execute {}: {}; name the program with --rankcast",
                       options.rankcast_path.string(), describe_errno());
   }
+  if (scenario.count_links() >= kFirstTcpFlowId / 2) {
+    return make_error(kCode, "`run` supports {} pairs of an interface and a router, but the scenario has {}",
+                      (kFirstTcpFlowId / 2) - 1, scenario.count_links());
+  }
   if (!options.shard) return {};
   if (options.shard->index >= options.shard->addresses.size()) {
     return make_error(kCode, "--shard-index is {}, but --hosts lists {} hosts", options.shard->index,

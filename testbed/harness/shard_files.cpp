@@ -35,8 +35,8 @@ Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
 bool has_valid_activity(const ClientRecord& client, const Scenario& scenario) {
   return client.activity.interval_s > 0 &&
          std::ranges::all_of(std::views::keys(client.link_bytes), [&](size_t index) {
-           return index < scenario.links.size() &&
-                  scenario.links[index].downstream_host_index == client.client_index;
+           return index < scenario.count_links() &&
+                  scenario.get_link_ends({index, Direction::kDownlink}).second == client.client_index;
          });
 }
 

@@ -1,12 +1,8 @@
-// Packets in the order of their times. Most arrive in that order, so they are appended, and sorted only if
-// necessary.
+// Packets in the order of their times. They come as a few sorted sequences, so each is appended to the first
+// lane that stays sorted, and the lanes are merged on removal.
 #pragma once
 
-#include <algorithm>
-#include <tuple>
-#include <vector>
-
-#include "testbed/link/link_packet.hpp"
+#include "testbed/link/packet_list.hpp"
 
 namespace rankcast::testbed {
 
@@ -14,32 +10,55 @@ namespace rankcast::testbed {
 class ArrivalQueue {
  public:
   void push_packet(LinkPacket&& packet) {
-    front_time_ = std::min(front_time_, packet.time);
-    if (sorted_end_ == packets_.size() && (is_empty() || !is_earlier(packet, packets_.back()))) ++sorted_end_;
-    packets_.push_back(std::move(packet));
+    const Key key{packet.time, packet.flow_id};
+    size_t index = 0;
+    while (index < lanes_.size() && key < lanes_[index].back_key) ++index;
+    if (index == lanes_.size()) {
+      lanes_.push_back({.front_key = key});
+      if (index == 0 || key < lanes_[front_lane_index_].front_key) {
+        front_lane_index_ = index;
+        front_time_ = key.time;
+      }
+    }
+    lanes_[index].back_key = key;
+    lanes_[index].packets.push_packet(std::move(packet));
   }
 
-  [[nodiscard]] bool is_empty() const { return front_index_ == packets_.size(); }
+  [[nodiscard]] bool is_empty() const { return lanes_.empty(); }
 
   /// Returns kNoDeadline if the queue is empty.
   [[nodiscard]] TimePoint get_front_time() const { return front_time_; }
 
   /// The queue must not be empty.
-  LinkPacket pop_packet();
+  LinkPacket pop_packet() {
+    LinkPacket packet = lanes_[front_lane_index_].packets.pop_packet();
+    find_front_lane();
+    return packet;
+  }
 
   /// Starts to load the datagram that pop_packet() will probably return next.
   void prefetch_front() const;
 
  private:
-  static bool is_earlier(const LinkPacket& packet, const LinkPacket& other) {
-    return std::tie(packet.time, packet.flow_id) < std::tie(other.time, other.flow_id);
-  }
+  struct Key {
+    TimePoint time;
+    uint32_t flow_id = 0;
 
-  void sort_packets();
+    bool operator<(const Key& other) const {
+      return time != other.time ? time < other.time : flow_id < other.flow_id;
+    }
+  };
 
-  std::vector<LinkPacket> packets_;
-  size_t front_index_ = 0;
-  size_t sorted_end_ = 0;
+  struct Lane {
+    Key front_key;
+    Key back_key;
+    PacketList packets;
+  };
+
+  void find_front_lane();
+
+  std::vector<Lane> lanes_;  ///< None is empty. Their back keys decrease, so the last one empties first.
+  size_t front_lane_index_ = 0;
   TimePoint front_time_ = kNoDeadline;
 };
 

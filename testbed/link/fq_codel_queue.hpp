@@ -1,6 +1,7 @@
 // Flow Queue CoDel, with the defaults of RFC 8290.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "testbed/link/codel_queue.hpp"

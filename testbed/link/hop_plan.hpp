@@ -20,6 +20,8 @@ constexpr Direction get_direction(size_t directed_index) {
 struct Hop {
   LinkParameters parameters;
   uint64_t seed = 0;
+  bool is_egress = false;
+  bool has_load_series = true;  ///< See QueuedLink::disable_load_series().
 };
 
 /// The position of one direction of a hop in the routes that cross it.
@@ -30,20 +32,48 @@ struct HopPosition {
   Duration lookahead{};
 };
 
+/// The hops of one link, from the upstream host.
+using HopRoute = std::vector<uint32_t>;
+
+/// One direction of a route.
+struct HopPath {
+  std::array<uint32_t, 3> directed_hop_indices{};
+  uint8_t hop_count = 0;
+  uint8_t delay_index = 0;  ///< The number of hops that precede `delay`.
+  Duration delay{};
+
+  /// Returns the directed index of the packet's next hop, or nullopt after the last.
+  [[nodiscard]] std::optional<uint32_t> find_next_hop(const LinkPacket& packet) const {
+    if (packet.hop_count >= hop_count) return std::nullopt;
+    return directed_hop_indices[packet.hop_count];
+  }
+
+  /// Call it once when the packet leaves its sender or a hop.
+  void add_delay(LinkPacket& packet) const {
+    if (packet.hop_count == delay_index) packet.time += delay;
+  }
+};
+
 struct HopPlan {
   std::vector<Hop> hops;
 
-  /// By link: its hops, from the upstream host. A link without hops needs only its LinkModel. A link with
-  /// hops uses that model only for its blocks, its MTU and its counters. The routes must not form a cycle.
-  std::vector<std::vector<uint32_t>> routes;
+  /// By link, with at most 3 hops each. A link without hops needs only its LinkModel. A link with hops uses
+  /// that model only for its blocks, its MTU and its counters. The routes must not form a cycle.
+  std::vector<HopRoute> routes;
+
+  /// By link, if it is not empty: a one-way delay between the egress hop and the other hops.
+  std::vector<Duration> route_delays;
+
+  /// A link that is added later has a route of one upstream part, which can be empty, and one downstream
+  /// part.
+  std::vector<HopRoute> upstream_parts;
+  std::vector<HopRoute> downstream_parts;
 
   [[nodiscard]] bool has_route(size_t link_index) const {
     return link_index < routes.size() && !routes[link_index].empty();
   }
 
-  /// Returns the directed index of the packet's next hop, or nullopt after the last. `packet.flow_id` is the
-  /// directed index of its link.
-  [[nodiscard]] std::optional<uint32_t> find_next_hop(const LinkPacket& packet) const;
+  [[nodiscard]] HopPath make_path(const HopRoute& route, Duration delay, Direction direction) const;
 
   [[nodiscard]] const DirectionParameters& get_parameters(size_t directed_hop_index) const {
     return hops[directed_hop_index / 2].parameters.get_direction(get_direction(directed_hop_index));
@@ -54,6 +84,9 @@ struct HopPlan {
 
   /// Returns one element per directed hop index.
   [[nodiscard]] std::vector<HopPosition> compute_positions() const;
+
+  /// Returns the least time from the wake-up of a hop at one of `positions` to an arrival at a host.
+  [[nodiscard]] Duration compute_min_delivery_delay(const std::vector<HopPosition>& positions) const;
 };
 
 }  // namespace rankcast::testbed

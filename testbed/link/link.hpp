@@ -5,6 +5,7 @@
 #include "base/random.hpp"
 #include "testbed/link/delay_histogram.hpp"
 #include "testbed/link/link_parameters.hpp"
+#include "testbed/link/shared_bytes.hpp"
 
 namespace rankcast::testbed {
 
@@ -60,6 +61,13 @@ class LinkModel {
 
   /// Applies the corruption and truncation of `transmission` to the UDP payload, and returns its new size.
   size_t damage_datagram(const Transmission& transmission, MutableByteSpan datagram);
+
+  /// The same, without changing the bytes that `datagram` shares.
+  void damage_datagram(const Transmission& transmission, SharedBytes& datagram) {
+    if (!transmission.is_corrupted && !transmission.is_truncated) return;
+    SharedBytes copy(datagram.get_bytes());
+    datagram = copy.share_part(0, damage_datagram(transmission, copy.get_mutable_bytes()));
+  }
 
   /// Sets the reference of the rate and delay cycles. The default is TimePoint{}.
   void set_time_zero(TimePoint time_zero) { time_zero_ = time_zero; }

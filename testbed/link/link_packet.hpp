@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/address.hpp"
-#include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "testbed/link/shared_bytes.hpp"
 
 namespace rankcast::testbed {
 
@@ -13,7 +13,7 @@ inline constexpr uint32_t kCrossTrafficFlowId = UINT32_MAX;
 
 struct LinkPacket {
   TimePoint time;  ///< When it reaches the link that holds it or, after the last link, its destination.
-  Bytes datagram;
+  SharedBytes datagram;
   uint32_t ip_size_bytes = 0;
   uint32_t flow_id = 0;  ///< Stands for the addresses and ports.
   EcnCodepoint ecn = EcnCodepoint::kNotEct;

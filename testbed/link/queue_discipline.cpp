@@ -31,7 +31,7 @@ bool QueueOptions::mark_or_drop(LinkPacket& packet) const {
   return true;
 }
 
-void PacketFifo::push_or_drop(LinkPacket packet, const QueueOptions& options) {
+void PacketFifo::push_or_drop(LinkPacket&& packet, const QueueOptions& options) {
   // Cross traffic keeps its rate in a full queue, as it does in a LinkModel and in the ideal time.
   const size_t reserve_bytes =
       packet.flow_id == kCrossTrafficFlowId ? std::min(size_bytes_, 3 * kEthernetMtuBytes) : 0;
@@ -40,14 +40,6 @@ void PacketFifo::push_or_drop(LinkPacket packet, const QueueOptions& options) {
   } else {
     push_packet(std::move(packet));
   }
-}
-
-std::optional<LinkPacket> PacketFifo::pop_packet() {
-  if (packets_.empty()) return std::nullopt;
-  LinkPacket packet = std::move(packets_.front());
-  packets_.pop_front();
-  size_bytes_ -= packet.ip_size_bytes;
-  return packet;
 }
 
 std::unique_ptr<QueueDiscipline> make_queue(QueueKind kind, QueueOptions options) {

@@ -1,13 +1,12 @@
 // The queue of one direction of a link: which packet leaves next, and which are dropped or marked.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 
-#include "testbed/link/link_packet.hpp"
 #include "testbed/link/link_parameters.hpp"
+#include "testbed/link/packet_list.hpp"
 
 namespace rankcast::testbed {
 
@@ -38,19 +37,27 @@ class PacketFifo {
  public:
   void push_packet(LinkPacket&& packet) {
     size_bytes_ += packet.ip_size_bytes;
-    packets_.push_back(std::move(packet));
+    ++packet_count_;
+    packets_.push_packet(std::move(packet));
   }
 
   /// Drops `packet` if it would exceed `options.limit_bytes`.
-  void push_or_drop(LinkPacket packet, const QueueOptions& options);
-  std::optional<LinkPacket> pop_packet();
+  void push_or_drop(LinkPacket&& packet, const QueueOptions& options);
+
+  std::optional<LinkPacket> pop_packet() {
+    if (packets_.is_empty()) return std::nullopt;
+    size_bytes_ -= packets_.get_front().ip_size_bytes;
+    --packet_count_;
+    return packets_.pop_packet();
+  }
 
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
-  [[nodiscard]] size_t get_packet_count() const { return packets_.size(); }
+  [[nodiscard]] size_t get_packet_count() const { return packet_count_; }
 
  private:
-  std::deque<LinkPacket> packets_;
+  PacketList packets_;
   size_t size_bytes_ = 0;
+  size_t packet_count_ = 0;
 };
 
 std::unique_ptr<QueueDiscipline> make_queue(QueueKind kind, QueueOptions options);

@@ -11,29 +11,36 @@ constexpr Duration kMaxBackgroundHistory = 2s;
 QueuedLink::QueuedLink(const DirectionParameters& parameters, uint64_t seed)
     : model_(parameters, seed),
       queue_seed_(Random(~seed)()),
-      next_cross_traffic_time_(parameters.cross_traffic_bps >= 1 ? TimePoint() : kNoDeadline) {}
+      next_cross_traffic_time_(parameters.cross_traffic_bps >= 1 ? TimePoint() : kNoDeadline),
+      has_background_traffic_(parameters.cross_traffic_bps >= 1 || parameters.tcp_flows.count > 0) {}
 
 void QueuedLink::run_until(TimePoint end_time, const PacketReceiver& receiver) {
   for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
-    skip_idle_period(time - kMaxBackgroundHistory);
-    const TimePoint tcp_time = tcp_flows_ ? std::max(now_, tcp_flows_->get_next_event_time()) : kNoDeadline;
-    const TimePoint departure_time = get_next_departure_time();
-    now_ = std::min({time, departure_time, next_cross_traffic_time_, tcp_time});
-    if (now_ == departure_time) {
+    if (has_background_traffic_ && run_background_event(time, receiver)) continue;
+    now_ = time;
+    if (now_ == get_next_departure_time()) {
       transmit_next_packet(receiver);
-    } else if (now_ == next_cross_traffic_time_) {
-      enqueue_cross_traffic();
-    } else if (now_ == tcp_time) {
-      run_tcp_event();
     } else {
       enqueue_arrival();
     }
   }
 }
 
-TimePoint QueuedLink::get_next_event_time() const {
-  return std::min(get_next_arrival_time(),
-                  queued_packet_count_ > 0 ? get_next_departure_time() : kNoDeadline);
+bool QueuedLink::run_background_event(TimePoint time, const PacketReceiver& receiver) {
+  skip_idle_period(time - kMaxBackgroundHistory);
+  const TimePoint tcp_time = tcp_flows_ ? std::max(now_, tcp_flows_->get_next_event_time()) : kNoDeadline;
+  const TimePoint departure_time = get_next_departure_time();
+  now_ = std::min({time, departure_time, next_cross_traffic_time_, tcp_time});
+  if (now_ == departure_time) {
+    transmit_next_packet(receiver);
+  } else if (now_ == next_cross_traffic_time_) {
+    enqueue_cross_traffic();
+  } else if (now_ == tcp_time) {
+    run_tcp_event();
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void QueuedLink::set_rate_factor(TimePoint now, double rate_factor) {
@@ -43,27 +50,17 @@ void QueuedLink::set_rate_factor(TimePoint now, double rate_factor) {
 
 void QueuedLink::set_time_zero(TimePoint time_zero) {
   time_zero_ = time_zero;
+  load_interval_end_time_ = TimePoint::min();
   model_.set_time_zero(time_zero);
 }
 
-TimePoint QueuedLink::get_next_arrival_time() const { return std::max(now_, arrivals_.get_front_time()); }
-
-TimePoint QueuedLink::get_next_departure_time() const {
-  if (queued_packet_count_ + queued_background_count_ == 0 || model_.get_rate_factor() == 0)
-    return kNoDeadline;
-  return std::max(now_, transmission_end_time_);
-}
-
-QueueDiscipline& QueuedLink::get_queue() {
-  if (!queue_) {
-    const DirectionParameters& parameters = model_.get_parameters();
-    queue_ =
-        make_queue(parameters.queue, {.limit_bytes = parameters.get_buffer_bytes(),
-                                      .has_ecn = parameters.has_ecn,
-                                      .seed = queue_seed_,
-                                      .handle_drop = std::bind_front(&QueuedLink::handle_queue_drop, this),
-                                      .handle_mark = [this] { count_packet(load_.packets_marked); }});
-  }
+QueueDiscipline& QueuedLink::create_queue() {
+  const DirectionParameters& parameters = model_.get_parameters();
+  queue_ = make_queue(parameters.queue, {.limit_bytes = parameters.get_buffer_bytes(),
+                                         .has_ecn = parameters.has_ecn,
+                                         .seed = queue_seed_,
+                                         .handle_drop = std::bind_front(&QueuedLink::handle_queue_drop, this),
+                                         .handle_mark = [this] { count_packet(load_.packets_marked); }});
   return *queue_;
 }
 
@@ -125,7 +122,7 @@ void QueuedLink::transmit_next_packet(const PacketReceiver& receiver) {
   add_load(load_.transmitted_bytes, packet->ip_size_bytes);
   const Transmission transmission = model_.propagate_packet(transmission_end_time_);
   if (transmission.drop != LinkDrop::kNone) return;
-  packet->datagram.resize(model_.damage_datagram(transmission, packet->datagram));
+  model_.damage_datagram(transmission, packet->datagram);
   packet->queue_delay += now_ - packet->time;
   packet->time = transmission.arrival_time;
   ++packet->hop_count;
@@ -147,16 +144,13 @@ void QueuedLink::count_drop() {
   add_load(load_.dropped_counts, 1);
 }
 
-void QueuedLink::add_load(std::vector<uint64_t>& series, uint64_t value) {
-  if (now_ < time_zero_) return;
-  const auto interval_index = static_cast<size_t>((now_ - time_zero_) / kLinkLoadInterval);
-  if (load_.transmitted_bytes.empty()) load_.first_interval_index = interval_index;
-  if (const size_t count = interval_index - load_.first_interval_index + 1; count > series.size()) {
-    for (std::vector<uint64_t>* values :
-         {&load_.transmitted_bytes, &load_.offered_counts, &load_.dropped_counts, &load_.tcp_flow_bytes})
-      values->resize(count);
-  }
-  series.back() += value;
+void QueuedLink::add_load_intervals() {
+  const int64_t interval_index = (now_ - time_zero_) / kLinkLoadInterval;
+  load_interval_end_time_ = time_zero_ + ((interval_index + 1) * kLinkLoadInterval);
+  if (load_.transmitted_bytes.empty()) load_.first_interval_index = static_cast<size_t>(interval_index);
+  for (std::vector<uint64_t>* values :
+       {&load_.transmitted_bytes, &load_.offered_counts, &load_.dropped_counts, &load_.tcp_flow_bytes})
+    values->resize(static_cast<size_t>(interval_index) - load_.first_interval_index + 1);
 }
 
 }  // namespace rankcast::testbed

@@ -4,26 +4,11 @@
 
 #include "testbed/link/arrival_queue.hpp"
 #include "testbed/link/link.hpp"
+#include "testbed/link/link_load.hpp"
 #include "testbed/link/queue_discipline.hpp"
 #include "testbed/link/tcp_flows.hpp"
 
 namespace rankcast::testbed {
-
-inline constexpr Duration kLinkLoadInterval = 500ms;
-
-/// What a link has carried since time 0, without cross traffic and TCP flows. Bytes are IP bytes.
-struct LinkLoad {
-  uint64_t packets_offered = 0;
-  uint64_t packets_dropped = 0;  ///< By the queue or the policer.
-  uint64_t packets_marked = 0;
-
-  // Each vector has one element per kLinkLoadInterval from `first_interval_index`.
-  size_t first_interval_index = 0;
-  std::vector<uint64_t> transmitted_bytes;
-  std::vector<uint64_t> offered_counts;
-  std::vector<uint64_t> dropped_counts;
-  std::vector<uint64_t> tcp_flow_bytes;  ///< Transmitted for the link's TCP flows.
-};
 
 class QueuedLink {
  public:
@@ -40,7 +25,10 @@ class QueuedLink {
   /// Runs the events before `end_time`. `receiver` gets each packet when its transmission starts, with the
   /// time at which it reaches the other end.
   void run_until(TimePoint end_time, const PacketReceiver& receiver);
-  [[nodiscard]] TimePoint get_next_event_time() const;
+  [[nodiscard]] TimePoint get_next_event_time() const {
+    return std::min(get_next_arrival_time(),
+                    queued_packet_count_ > 0 ? get_next_departure_time() : kNoDeadline);
+  }
   [[nodiscard]] TimePoint get_last_event_time() const { return now_; }
 
   /// Multiplies the rate from `now`, in place of the previous `rate_factor`. Zero stops the transmitter.
@@ -50,10 +38,23 @@ class QueuedLink {
   void set_time_zero(TimePoint time_zero);
   [[nodiscard]] const LinkLoad& get_load() const { return load_; }
 
+  /// Leaves the vectors of the load empty. They grow with the run, which is too much for each access link.
+  void disable_load_series() { has_load_series_ = false; }
+
  private:
-  [[nodiscard]] TimePoint get_next_arrival_time() const;
-  [[nodiscard]] TimePoint get_next_departure_time() const;
-  QueueDiscipline& get_queue();
+  [[nodiscard]] TimePoint get_next_arrival_time() const { return std::max(now_, arrivals_.get_front_time()); }
+  [[nodiscard]] TimePoint get_next_departure_time() const {
+    if (queued_packet_count_ + queued_background_count_ == 0 || model_.get_rate_factor() == 0)
+      return kNoDeadline;
+    return std::max(now_, transmission_end_time_);
+  }
+
+  QueueDiscipline& get_queue() { return queue_ ? *queue_ : create_queue(); }
+  QueueDiscipline& create_queue();
+
+  /// Runs the next event of a link with cross traffic or TCP flows, or returns false if that is the arrival
+  /// at `time`, the result of get_next_event_time().
+  bool run_background_event(TimePoint time, const PacketReceiver& receiver);
   void enqueue_arrival();
   void skip_idle_period(TimePoint end_time);
   void enqueue_cross_traffic();
@@ -64,7 +65,12 @@ class QueuedLink {
   void count_drop();
 
   /// Adds `value` to the current interval of `series`, which is a member of `load_`.
-  void add_load(std::vector<uint64_t>& series, uint64_t value);
+  void add_load(std::vector<uint64_t>& series, uint64_t value) {
+    if (!has_load_series_ || now_ < time_zero_) return;
+    if (now_ >= load_interval_end_time_) add_load_intervals();
+    series.back() += value;
+  }
+  void add_load_intervals();
 
   LinkModel model_;
   uint64_t queue_seed_;
@@ -78,6 +84,9 @@ class QueuedLink {
   TimePoint transmission_end_time_;
   TimePoint next_cross_traffic_time_;
   TimePoint time_zero_ = kNoDeadline;
+  bool has_background_traffic_;
+  bool has_load_series_ = true;
+  TimePoint load_interval_end_time_ = TimePoint::min();
   LinkLoad load_;
 };
 

@@ -3,23 +3,14 @@
 #include "testbed/network/network.hpp"
 
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "base/result.hpp"
-#include "testbed/network/hop_scheduler.hpp"
+#include "testbed/network/virtual_hop.hpp"
 #include "testbed/network/virtual_host.hpp"
 
 namespace rankcast::testbed {
-namespace {
-
-/// With fewer due hosts, waking the threads costs more than it saves.
-constexpr size_t kMinParallelHostCount = 16;
-constexpr size_t kMinParallelDistributionHostCount = 256;
-
-/// Consecutive hosts share cache lines, so one thread distributes to all of them.
-constexpr size_t kHostsPerPartitionRange = 8;
-
-}  // namespace
 
 class Network::Implementation {
  public:
@@ -27,14 +18,11 @@ class Network::Implementation {
       : topology_{.options = options},
         random_(options.seed),
         window_(options.max_window),
-        outboxes_(options.thread_count),
-        parallel_loop_(options.thread_count),
-        hops_(topology_, outboxes_, parallel_loop_) {}
+        scheduler_(options.thread_count) {}
 
   HostId add_host() {
     const HostId id{static_cast<uint32_t>(hosts_.size())};
-    hosts_.emplace_back(id, topology_, now_, random_());
-    wake_queue_.set_id_count(hosts_.size());
+    scheduler_.add_actor(hosts_.emplace_back(id, topology_, now_, random_()), 0, static_cast<size_t>(id));
     return id;
   }
 
@@ -49,12 +37,47 @@ class Network::Implementation {
 
   /// The delay of a link with a route no longer limits the window.
   void create_hops() {
+    const HopPlan& plan = topology_.hop_plan;
+    const std::vector<HopPosition> positions = plan.compute_positions();
     window_ = topology_.options.max_window;
-    limit_window(hops_.create_hops());
+    limit_window(plan.compute_min_delivery_delay(positions));
+    // The last hop of a route runs with the downstream host, and the others with the upstream host.
+    std::vector<HostId> hop_hosts(plan.hops.size());
     for (ChannelIndex index = 0; index < topology_.channels.size(); ++index) {
-      if (!topology_.hop_plan.has_route(index / 2))
-        limit_window(topology_.channels[index].model->get_parameters().get_min_delay());
+      const Channel& channel = topology_.channels[index];
+      if (!plan.has_route(index / 2)) {
+        limit_window(channel.model->get_parameters().get_min_delay());
+        continue;
+      }
+      const HopRoute& route = plan.routes[index / 2];
+      set_route(index, route, plan.route_delays.empty() ? 0s : plan.route_delays[index / 2]);
+      for (const uint32_t hop_index : route) {
+        if ((hop_index == route.back()) == (get_direction(index) == Direction::kDownlink))
+          hop_hosts[hop_index] = channel.destination_host;
+      }
     }
+    for (size_t index = 0; index < positions.size(); ++index) {
+      VirtualHop& hop = hops_.emplace_back(topology_, index, positions[index].lookahead);
+      scheduler_.add_actor(hop, 1 + positions[index].depth, static_cast<size_t>(hop_hosts[index / 2]));
+      topology_.hops.push_back(&hop);
+    }
+  }
+
+  void set_route(ChannelIndex index, const HopRoute& route, Duration delay) {
+    topology_.channels[index].hop_path = topology_.hop_plan.make_path(route, delay, get_direction(index));
+  }
+
+  void set_hop_rate_factor(size_t directed_hop_index, double rate_factor) {
+    hops_[directed_hop_index].set_rate_factor(now_, rate_factor);
+    scheduler_.schedule_actor(hops_[directed_hop_index]);
+  }
+
+  void set_link_parameters(LinkId link, const LinkParameters& parameters) {
+    for (const Direction direction : kDirections) {
+      get_channel(link, direction).model->set_parameters(parameters.get_direction(direction));
+      get_channel(link, direction).is_udp_blocked = parameters.is_udp_blocked;
+    }
+    get_channel(link, Direction::kUplink).is_source_behind_nat = parameters.has_nat;
   }
 
   /// Calls `method` of the host and reschedules the host.
@@ -63,16 +86,15 @@ class Network::Implementation {
     schedule_host(id);
   }
 
-  void schedule_host(HostId id) { wake_queue_.schedule_wake(id, get_host(id).get_next_event_time()); }
+  void schedule_host(HostId id) { scheduler_.schedule_actor(get_host(id)); }
 
-  void inject_datagram(ChannelIndex channel_index, Bytes datagram) {
+  void inject_datagram(ChannelIndex channel_index, ByteSpan datagram) {
     const Channel& channel = topology_.channels[channel_index];
     const Socket& source = topology_.sockets[channel.source];
     const PacketRoute route{channel_index, channel.source_address_index,
                             topology_.channels[channel_index ^ 1U].source_address_index};
-    get_host(source.host).transmit_datagram(now_, route, datagram, outboxes_[0]);
-    hops_.distribute_packets();
-    distribute_batches();
+    get_host(source.host).transmit_datagram(now_, route, SharedBytes(datagram), scheduler_.get_outbox());
+    scheduler_.deliver_packets();
   }
 
   void schedule_action(TimePoint time, std::function<void()> action) {
@@ -84,7 +106,7 @@ class Network::Implementation {
       change_host(HostId{index}, &VirtualHost::wake_node);
     while (!condition()) {
       const TimePoint action_time = actions_.empty() ? kNoDeadline : actions_.begin()->first;
-      const TimePoint wake_time = std::min(wake_queue_.find_next_wake_time(), hops_.find_next_wake_time());
+      const TimePoint wake_time = scheduler_.find_next_wake_time();
       if (std::min(action_time, wake_time) > end_time) {
         now_ = end_time;
         return condition();
@@ -113,74 +135,41 @@ class Network::Implementation {
     return topology_.channels[get_channel_index(link, direction)];
   }
   Topology& get_topology() { return topology_; }
-  HopScheduler& get_hops() { return hops_; }
+  std::deque<VirtualHop>& get_hops() { return hops_; }
   [[nodiscard]] const std::deque<VirtualHost>& get_hosts() const { return hosts_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
 
  private:
   void add_channel(SocketIndex source, SocketIndex destination) {
-    topology_.sockets[source].outgoing_channels.push_back(
-        static_cast<ChannelIndex>(topology_.channels.size()));
-    topology_.channels.push_back({source, destination, topology_.sockets[destination].host,
-                                  topology_.sockets[source].address_index,
-                                  std::make_shared<LinkModel>(DirectionParameters{}, random_())});
-    for (Outbox& outbox : outboxes_) outbox.newest_batch_indices.push_back(0);
+    topology_.sockets[source].outgoing_channels.emplace_back(
+        destination, static_cast<ChannelIndex>(topology_.channels.size()));
+    const HostId host = topology_.sockets[destination].host;
+    topology_.channels.push_back({source, destination, host, topology_.sockets[source].address_index,
+                                  std::make_shared<LinkModel>(DirectionParameters{}, random_()),
+                                  &get_host(host)});
   }
 
   void run_window(TimePoint end_time) {
-    wake_queue_.take_due_ids(end_time, due_hosts_);
-    if (outboxes_.size() == 1 || due_hosts_.size() < kMinParallelHostCount) {
-      for (const HostId id : due_hosts_) get_host(id).run_window(end_time, outboxes_[0]);
-    } else {
-      // Routers have the lowest identifiers and the most events, so starting with them balances the threads.
-      std::ranges::sort(due_hosts_);
-      parallel_loop_.run_iterations(due_hosts_.size(), [&](size_t index, size_t thread_index) {
-        get_host(due_hosts_[index]).run_window(end_time, outboxes_[thread_index]);
-      });
-    }
-    hops_.run_window(end_time);
+    scheduler_.run_stage(0, end_time);
+    if (!topology_.unrouted_bursts.empty()) route_bursts();
+    for (size_t index = 1; index < scheduler_.get_stage_count(); ++index)
+      scheduler_.run_stage(index, end_time);
+    scheduler_.deliver_packets();
     now_ = end_time - 1ns;
-    distribute_batches();
   }
 
-  /// Moves the batches to their destinations, and reschedules those and the due hosts.
-  void distribute_batches() {
-    const size_t partition_count =
-        due_hosts_.size() < kMinParallelDistributionHostCount ? 1 : outboxes_.size();
-    if (partition_count == 1) {
-      distribute_partition(0, 1);
-    } else {
-      parallel_loop_.run_iterations(partition_count, [&](size_t index, size_t /*thread_index*/) {
-        distribute_partition(index, partition_count);
-      });
+  /// Creates links in an order that depends on neither the windows nor the threads.
+  void route_bursts() {
+    std::vector<SentBurst> bursts = std::exchange(topology_.unrouted_bursts, {});
+    std::ranges::stable_sort(bursts, {},
+                             [](const SentBurst& burst) { return std::pair(burst.time, burst.source); });
+    for (const SentBurst& burst : bursts) {
+      const std::optional<AddressIndex> address_index = topology_.find_address(burst.path.remote);
+      if (!address_index || get_host(burst.source).send_burst(burst, scheduler_.get_outbox())) continue;
+      topology_.link_factory(burst.source, burst.path.socket_index,
+                             topology_.sockets[topology_.addresses[*address_index].owner].host);
+      get_host(burst.source).send_burst(burst, scheduler_.get_outbox());
     }
-    for (Outbox& outbox : outboxes_) {
-      for (const HostId id : outbox.rescheduled_hosts) wake_queue_.push_entry(id);
-      outbox.rescheduled_hosts.clear();
-      outbox.batches.clear();
-      outbox.destinations.clear();
-    }
-    due_hosts_.clear();
-  }
-
-  void distribute_partition(size_t partition_index, size_t partition_count) {
-    const auto is_in_partition = [&](HostId id) {
-      return static_cast<size_t>(id) / kHostsPerPartitionRange % partition_count == partition_index;
-    };
-    const auto reschedule_hosts = [&](const std::vector<HostId>& ids) {
-      for (const HostId id : ids) {
-        if (is_in_partition(id) && wake_queue_.update_wake_time(id, get_host(id).get_next_event_time()))
-          outboxes_[partition_index].rescheduled_hosts.push_back(id);
-      }
-    };
-    for (Outbox& outbox : outboxes_) {
-      for (size_t index = 0; index < outbox.batches.size(); ++index) {
-        const HostId id = outbox.destinations[index];
-        if (is_in_partition(id)) get_host(id).receive_batch(std::move(outbox.batches[index]));
-      }
-    }
-    reschedule_hosts(due_hosts_);
-    for (const Outbox& outbox : outboxes_) reschedule_hosts(outbox.destinations);
   }
 
   Topology topology_;
@@ -188,12 +177,9 @@ class Network::Implementation {
   Duration window_;
   TimePoint now_ = kNetworkStartTime;
   std::deque<VirtualHost> hosts_;
-  WakeQueue<HostId> wake_queue_;
+  std::deque<VirtualHop> hops_;  ///< By directed index.
   std::multimap<TimePoint, std::function<void()>> actions_;
-  std::vector<HostId> due_hosts_;
-  std::vector<Outbox> outboxes_;
-  ParallelLoop parallel_loop_;
-  HopScheduler hops_;
+  Scheduler scheduler_;
 };
 
 Network::Network(const NetworkOptions& options)
@@ -209,6 +195,24 @@ LinkId Network::add_link(HostId downstream, HostId upstream, const LinkParameter
                                 implementation_->get_host(upstream).get_socket(0));
   set_link_parameters(link, parameters);
   return link;
+}
+
+LinkId Network::add_alternate_link(LinkId link, HostId upstream, const LinkParameters& parameters,
+                                   const HopRoute& route, Duration route_delay) {
+  const Channel uplink = implementation_->get_channel(link, Direction::kUplink);
+  const LinkId new_link =
+      implementation_->add_link(uplink.source, implementation_->get_host(upstream).get_socket(0));
+  implementation_->set_link_parameters(new_link, parameters);
+  for (const Direction direction : kDirections)
+    implementation_->set_route(get_channel_index(new_link, direction), route, route_delay);
+  Channel& new_uplink = implementation_->get_channel(new_link, Direction::kUplink);
+  new_uplink.source_address_index = uplink.source_address_index;
+  new_uplink.public_address_index = uplink.public_address_index;
+  return new_link;
+}
+
+void Network::set_link_factory(LinkFactory factory) {
+  implementation_->get_topology().link_factory = std::move(factory);
 }
 
 SocketAddress Network::get_address(HostId host, uint16_t socket_index) const {
@@ -242,12 +246,9 @@ LinkModel& Network::get_link_model(LinkId link, Direction direction) {
 }
 
 void Network::set_link_parameters(LinkId link, const LinkParameters& parameters) {
-  for (const Direction direction : kDirections) {
-    get_link_model(link, direction).set_parameters(parameters.get_direction(direction));
-    implementation_->get_channel(link, direction).is_udp_blocked = parameters.is_udp_blocked;
+  implementation_->set_link_parameters(link, parameters);
+  for (const Direction direction : kDirections)
     implementation_->limit_window(parameters.get_direction(direction).get_min_delay());
-  }
-  implementation_->get_channel(link, Direction::kUplink).is_source_behind_nat = parameters.has_nat;
 }
 
 void Network::block_link(LinkId link) {
@@ -275,20 +276,18 @@ void Network::set_hop_plan(HopPlan plan) {
 const HopPlan& Network::get_hop_plan() const { return implementation_->get_topology().hop_plan; }
 
 const LinkLoad& Network::get_hop_load(size_t hop_index, Direction direction) const {
-  return implementation_->get_hops().get_link(get_directed_index(hop_index, direction)).get_load();
+  return implementation_->get_hops()[get_directed_index(hop_index, direction)].get_link().get_load();
 }
 
 void Network::set_hop_rate_factor(size_t hop_index, double rate_factor) {
   for (const Direction direction : kDirections)
-    implementation_->get_hops().set_rate_factor(get_time(), get_directed_index(hop_index, direction),
-                                                rate_factor);
+    implementation_->set_hop_rate_factor(get_directed_index(hop_index, direction), rate_factor);
 }
 
 void Network::start_measurement() {
   for (const Channel& channel : implementation_->get_topology().channels)
     channel.model->set_time_zero(get_time());
-  for (uint32_t index = 0; index < 2 * get_hop_plan().hops.size(); ++index)
-    implementation_->get_hops().get_link(index).set_time_zero(get_time());
+  for (VirtualHop& hop : implementation_->get_hops()) hop.get_link().set_time_zero(get_time());
 }
 
 void Network::set_address_block(LinkId link, uint32_t block) {
@@ -312,8 +311,7 @@ void Network::rebind_nat(LinkId link) {
 }
 
 void Network::inject_datagram(LinkId link, Direction direction, ByteSpan datagram) {
-  implementation_->inject_datagram(get_channel_index(link, direction),
-                                   Bytes(datagram.begin(), datagram.end()));
+  implementation_->inject_datagram(get_channel_index(link, direction), datagram);
 }
 
 void Network::set_packet_filter(PacketFilter filter) {

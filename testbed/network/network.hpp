@@ -18,7 +18,8 @@
 #include "base/geometry.hpp"
 #include "base/node.hpp"
 #include "testbed/link/hop_plan.hpp"
-#include "testbed/link/queued_link.hpp"
+#include "testbed/link/link.hpp"
+#include "testbed/link/link_load.hpp"
 #include "testbed/tcp_model/segment.hpp"
 #include "wire/protocol.hpp"
 
@@ -84,6 +85,10 @@ using PacketFilter = std::function<bool(SentPacket&)>;
 /// Called when a running node receives a packet.
 using ArrivalObserver = std::function<void(TimePoint, LinkId, Direction, size_t ip_size_bytes)>;
 
+/// Called when a socket of `source` has sent to `destination` without a link. It may call only
+/// Network::add_alternate_link() and the methods that change that link, which then carries the datagram.
+using LinkFactory = std::function<void(HostId source, uint16_t socket_index, HostId destination)>;
+
 /// The methods that are not const may be called between runs and from scheduled actions, not from nodes.
 class Network {
  public:
@@ -96,6 +101,12 @@ class Network {
   /// A datagram for an address that is not at the other end of one of its socket's links is dropped.
   LinkId add_link(HostId downstream, HostId upstream, const LinkParameters& parameters = {},
                   uint16_t socket_index = 0);
+
+  /// Joins the downstream socket of `link`, with its present address, to `upstream`. `route` must consist of
+  /// parts of the hop plan. For `route_delay`, see HopPlan::route_delays.
+  LinkId add_alternate_link(LinkId link, HostId upstream, const LinkParameters& parameters,
+                            const HopRoute& route, Duration route_delay);
+  void set_link_factory(LinkFactory factory);
 
   [[nodiscard]] SocketAddress get_address(HostId host, uint16_t socket_index = 0) const;
 

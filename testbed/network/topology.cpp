@@ -16,6 +16,8 @@ uint16_t get_port(AddressIndex address_index) {
 AddressIndex Topology::allocate_address(SocketIndex socket_index,
                                         std::optional<AddressIndex> public_address_index) {
   const auto index = static_cast<AddressIndex>(addresses.size());
+  if (index >= kHostNumberMask)
+    throw std::runtime_error("a simulation has used all of its 4194303 addresses");
   SocketAddress address{
       IpAddress::from_ipv4(get_block_address(sockets[socket_index].address_block) + 1 + index),
       get_port(index)};
@@ -47,8 +49,8 @@ std::optional<ChannelIndex> Topology::find_channel(SocketIndex source, SocketInd
   const bool is_reversed =
       sockets[destination].outgoing_channels.size() < sockets[source].outgoing_channels.size();
   if (is_reversed) std::swap(source, destination);
-  for (const ChannelIndex index : sockets[source].outgoing_channels) {
-    if (channels[index].destination == destination) return is_reversed ? index ^ 1U : index;
+  for (const auto& [socket_index, index] : sockets[source].outgoing_channels) {
+    if (socket_index == destination) return is_reversed ? index ^ 1U : index;
   }
   return std::nullopt;
 }

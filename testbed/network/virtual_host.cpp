@@ -13,7 +13,12 @@ constexpr size_t kSocketBufferPackets = 2048;
 /// A node that still reports work after this many polls at one instant would use a whole core in a daemon.
 constexpr size_t kMaxPollsPerInstant = 1000;
 
-constexpr std::greater<> kArrivesLater;
+/// The last bytes of a datagram are a checksum or a tag of all its bytes.
+uint64_t hash_datagram(ByteSpan datagram) {
+  constexpr size_t kHashedBytes = 32;
+  return std::hash<std::string_view>{}(
+      as_string_view(datagram.last(std::min(datagram.size(), kHashedBytes))));
+}
 
 }  // namespace
 
@@ -65,16 +70,9 @@ void VirtualHost::submit_task(size_t queue_index, std::function<void()> work,
   tasks_.emplace(end_time, Task{std::move(work), std::move(completion)});
 }
 
-void VirtualHost::receive_batch(PacketBatch&& batch) {
-  arrivals_.push_back(std::move(batch));
-  std::ranges::push_heap(arrivals_, kArrivesLater);
-}
-
-TimePoint VirtualHost::get_next_event_time() const {
+TimePoint VirtualHost::get_wake_time() const {
   if (is_paused_) return kNoDeadline;
-  TimePoint time = deadline_;
-  if (!arrivals_.empty())
-    time = std::min(time, std::max(arrivals_.front().get_front_time(), input_gate_.get_read_time()));
+  TimePoint time = std::min(deadline_, std::max(arrivals_.get_front_time(), input_gate_.get_read_time()));
   if (node_ != nullptr && !tasks_.empty()) time = std::min(time, tasks_.begin()->first);
   const Duration resolution = topology_->options.timer_resolution;
   if (time > kNoDeadline - resolution) return kNoDeadline;
@@ -84,12 +82,7 @@ TimePoint VirtualHost::get_next_event_time() const {
 
 void VirtualHost::run_window(TimePoint end_time, Outbox& outbox) {
   outbox_ = &outbox;
-  for (const PacketBatch& batch : arrivals_) {
-    if (batch.get_front_time() >= end_time) continue;
-    batch.prefetch_packets();
-    __builtin_prefetch(&topology_->channels[batch.get_route().channel_index ^ 1U]);
-  }
-  for (TimePoint time = get_next_event_time(); time < end_time; time = get_next_event_time()) {
+  for (TimePoint time = get_wake_time(); time < end_time; time = get_wake_time()) {
     const TimePoint last_time = std::exchange(now_, time);
     deliver_due_packets(topology_->options.batches_input ? last_time : time);
     if (node_ == nullptr) continue;
@@ -108,23 +101,18 @@ void VirtualHost::run_due_tasks() {
 
 void VirtualHost::deliver_due_packets(TimePoint min_time) {
   size_t remaining_count = std::exchange(delivery_limit_, SIZE_MAX);
-  while (!arrivals_.empty() && arrivals_.front().get_front_time() <= now_) {
-    std::ranges::pop_heap(arrivals_, kArrivesLater);
-    PacketBatch& batch = arrivals_.back();
-    const std::optional<NetworkPath> path = find_arrival_path(batch.get_route());
-    while (!batch.is_empty() && batch.get_front_time() <= now_ && !(batch > arrivals_.front())) {
-      min_time = std::max(min_time, batch.get_front_time());
-      const ByteSpan datagram = batch.pop_packet();
-      if (!path || remaining_count == 0) continue;
-      --remaining_count;
-      deliver_packet(min_time, batch.get_route(), *path, datagram);
+  std::optional<PacketRoute> route;
+  std::optional<NetworkPath> path;
+  while (arrivals_.get_front_time() <= now_) {
+    const LinkPacket packet = arrivals_.pop_packet();
+    if (route != PacketRoute::from_link_packet(packet)) {
+      route = PacketRoute::from_link_packet(packet);
+      path = find_arrival_path(*route);
     }
-    if (batch.is_empty()) {
-      outbox_->storage_pool.release_storage(batch.take_storage());
-      arrivals_.pop_back();
-    } else {
-      std::ranges::push_heap(arrivals_, kArrivesLater);
-    }
+    min_time = std::max(min_time, packet.time);
+    if (!path || remaining_count == 0) continue;
+    --remaining_count;
+    deliver_packet(min_time, *route, *path, packet.datagram.get_bytes());
   }
 }
 
@@ -144,7 +132,7 @@ std::optional<NetworkPath> VirtualHost::find_arrival_path(const PacketRoute& rou
 
 void VirtualHost::deliver_packet(TimePoint time, const PacketRoute& route, const NetworkPath& path,
                                  ByteSpan datagram) {
-  const uint64_t packet_hash = std::hash<std::string_view>{}(as_string_view(datagram)) + route.channel_index;
+  const uint64_t packet_hash = hash_datagram(datagram) + route.channel_index;
   trace_hash_ =
       Random((trace_hash_ + static_cast<uint64_t>(time.time_since_epoch().count())) ^ packet_hash)();
   if (topology_->arrival_observer) {
@@ -175,12 +163,8 @@ void VirtualHost::poll_node() {
 
 MutableByteSpan VirtualHost::allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) {
   send_allocated_datagrams();
-  allocated_route_ = find_route(path);
-  allocated_size_bytes_ = size_bytes;
-  allocated_count_ = count;
-  Bytes& buffer = outbox_->send_buffer;
-  if (buffer.size() < size_bytes * count) buffer.resize(size_bytes * count);
-  return {buffer.data(), size_bytes * count};
+  allocated_burst_ = {now_, id_, path, SharedBytes(size_bytes * count), size_bytes};
+  return allocated_burst_->bytes.get_mutable_bytes();
 }
 
 std::optional<PacketRoute> VirtualHost::find_route(const NetworkPath& path) const {
@@ -194,52 +178,56 @@ std::optional<PacketRoute> VirtualHost::find_route(const NetworkPath& path) cons
 }
 
 void VirtualHost::send_allocated_datagrams() {
-  const std::optional<PacketRoute> route = std::exchange(allocated_route_, std::nullopt);
-  if (!route) return;
-  for (size_t index = 0; index < allocated_count_; ++index) {
-    const MutableByteSpan datagram =
-        MutableByteSpan(outbox_->send_buffer).subspan(index * allocated_size_bytes_, allocated_size_bytes_);
-    if (topology_->packet_filter) {
-      send_filtered_datagram(*route, datagram);
-    } else {
-      transmit_datagram(now_, *route, datagram, *outbox_);
-    }
+  if (!allocated_burst_) return;
+  if (!send_burst(*allocated_burst_, *outbox_) && topology_->link_factory) {
+    const std::scoped_lock lock(topology_->unrouted_mutex);
+    topology_->unrouted_bursts.push_back(std::move(*allocated_burst_));
   }
+  allocated_burst_.reset();
 }
 
-void VirtualHost::send_filtered_datagram(const PacketRoute& route, ByteSpan datagram) {
-  SentPacket packet{
-      .time = now_,
-      .source = id_,
-      .destination = topology_->sockets[topology_->channels[route.channel_index].destination].host,
-      .link = get_link_id(route.channel_index),
-      .direction = get_direction(route.channel_index),
-      .datagram = Bytes(datagram.begin(), datagram.end())};
-  if (topology_->packet_filter(packet)) transmit_datagram(now_, route, packet.datagram, *outbox_);
+bool VirtualHost::send_burst(const SentBurst& burst, Outbox& outbox) {
+  const std::optional<PacketRoute> route = find_route(burst.path);
+  if (!route) return false;
+  for (size_t offset = 0; offset < burst.bytes.get_bytes().size(); offset += burst.datagram_bytes) {
+    SharedBytes datagram = burst.bytes.share_part(offset, burst.datagram_bytes);
+    if (!topology_->packet_filter || filter_datagram(burst.time, *route, datagram))
+      transmit_datagram(burst.time, *route, std::move(datagram), outbox);
+  }
+  return true;
 }
 
-void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, MutableByteSpan datagram,
+bool VirtualHost::filter_datagram(TimePoint now, const PacketRoute& route, SharedBytes& datagram) const {
+  SentPacket packet{.time = now,
+                    .source = id_,
+                    .destination = topology_->channels[route.channel_index].destination_host,
+                    .link = get_link_id(route.channel_index),
+                    .direction = get_direction(route.channel_index),
+                    .datagram = Bytes(datagram.get_bytes().begin(), datagram.get_bytes().end())};
+  if (!topology_->packet_filter(packet)) return false;
+  if (!std::ranges::equal(packet.datagram, datagram.get_bytes())) datagram = SharedBytes(packet.datagram);
+  return true;
+}
+
+void VirtualHost::transmit_datagram(TimePoint now, const PacketRoute& route, SharedBytes datagram,
                                     Outbox& outbox) {
   Channel& channel = topology_->channels[route.channel_index];
-  if (channel.is_udp_blocked && !is_tcp_segment(datagram)) return;
+  if (channel.is_udp_blocked && !is_tcp_segment(datagram.get_bytes())) return;
   channel.last_send_time = now;
-  const size_t ip_size_bytes = get_ip_size(topology_->options.payload_mode, datagram);
-  if (topology_->hop_plan.has_route(route.channel_index / 2)) {
+  const size_t ip_size_bytes = get_ip_size(topology_->options.payload_mode, datagram.get_bytes());
+  LinkPacket packet = route.make_link_packet(now, std::move(datagram), ip_size_bytes);
+  if (const std::optional<uint32_t> hop_index = channel.hop_path.find_next_hop(packet)) {
     if (channel.model->admit_packet(ip_size_bytes) != LinkDrop::kNone) return;
-    LinkPacket packet = route.make_link_packet(now, datagram, ip_size_bytes);
-    const uint32_t hop_index = *topology_->hop_plan.find_next_hop(packet);
-    outbox.push_hop_packet(hop_index, std::move(packet));
+    channel.hop_path.add_delay(packet);
+    outbox.send_packet(*topology_->hops[*hop_index], std::move(packet));
     return;
   }
   const Transmission transmission = channel.model->transmit_packet(now, ip_size_bytes);
   if (transmission.drop != LinkDrop::kNone) return;
-  if (transmission.is_corrupted || transmission.is_truncated) {
-    datagram = datagram.first(channel.model->damage_datagram(transmission, datagram));
-  }
-
-  const TimePoint arrival_time = std::max(transmission.arrival_time, now + 1ns);
-  outbox.push_packet(channel, route, arrival_time, datagram);
-  if (transmission.is_duplicated) outbox.push_packet(channel, route, arrival_time, datagram);
+  channel.model->damage_datagram(transmission, packet.datagram);
+  packet.time = std::max(transmission.arrival_time, now + 1ns);
+  if (transmission.is_duplicated) outbox.send_packet(*channel.destination_actor, LinkPacket(packet));
+  outbox.send_packet(*channel.destination_actor, std::move(packet));
 }
 
 }  // namespace rankcast::testbed

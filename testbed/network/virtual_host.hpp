@@ -3,12 +3,13 @@
 
 #include <map>
 
+#include "testbed/link/arrival_queue.hpp"
 #include "testbed/link/input_gate.hpp"
-#include "testbed/network/packet_batch.hpp"
+#include "testbed/network/topology.hpp"
 
 namespace rankcast::testbed {
 
-class VirtualHost final : public Executor, private DatagramSink {
+class VirtualHost final : public Actor, public Executor, private DatagramSink {
  public:
   VirtualHost(HostId id, Topology& topology, const TimePoint& network_time, uint64_t seed);
 
@@ -26,15 +27,16 @@ class VirtualHost final : public Executor, private DatagramSink {
   void submit_task(size_t queue_index, std::function<void()> work,
                    std::function<void(TimePoint)> completion) override;
 
-  void receive_batch(PacketBatch&& batch);
+  void receive_packet(LinkPacket&& packet) override { arrivals_.push_packet(std::move(packet)); }
+  [[nodiscard]] TimePoint get_wake_time() const override;
+  void run_window(TimePoint end_time, Outbox& outbox) override;
 
-  /// Passes `datagram` through the link model, which may damage it in place.
-  void transmit_datagram(TimePoint now, const PacketRoute& route, MutableByteSpan datagram, Outbox& outbox);
+  /// Returns false if no link leads to the destination of `burst`.
+  bool send_burst(const SentBurst& burst, Outbox& outbox);
 
-  /// Runs the events before `end_time`.
-  void run_window(TimePoint end_time, Outbox& outbox);
+  /// Passes `datagram` through the link model.
+  void transmit_datagram(TimePoint now, const PacketRoute& route, SharedBytes datagram, Outbox& outbox);
 
-  [[nodiscard]] TimePoint get_next_event_time() const;
   [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
   [[nodiscard]] uint64_t get_busy_loop_count() const { return busy_loop_count_; }
 
@@ -47,7 +49,9 @@ class VirtualHost final : public Executor, private DatagramSink {
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) override;
   [[nodiscard]] std::optional<PacketRoute> find_route(const NetworkPath& path) const;
   void send_allocated_datagrams();
-  void send_filtered_datagram(const PacketRoute& route, ByteSpan datagram);
+
+  /// Returns false if the packet filter drops `datagram`.
+  bool filter_datagram(TimePoint now, const PacketRoute& route, SharedBytes& datagram) const;
   void run_due_tasks();
 
   /// Each packet gets its arrival time, but at least `min_time`.
@@ -70,14 +74,12 @@ class VirtualHost final : public Executor, private DatagramSink {
   TimePoint now_;
   TimePoint deadline_ = kNoDeadline;
   InputGate input_gate_;
-  std::vector<PacketBatch> arrivals_;  ///< A min-heap.
+  ArrivalQueue arrivals_;
   std::multimap<TimePoint, Task> tasks_;
   std::map<size_t, TimePoint> task_queue_end_times_;
 
   Outbox* outbox_ = nullptr;
-  std::optional<PacketRoute> allocated_route_;
-  size_t allocated_size_bytes_ = 0;
-  size_t allocated_count_ = 0;
+  std::optional<SentBurst> allocated_burst_;
 
   uint64_t trace_hash_ = 0;
   uint64_t busy_loop_count_ = 0;

@@ -171,9 +171,10 @@ uint64_t NodeMeter::update_metrics(double time_s, const MetricList& metrics) {
 
 void add_client_traffic(const Scenario& scenario, size_t link_index, uint64_t bytes_sent,
                         uint64_t bytes_delivered, ClientRecord& client) {
-  const ScenarioLink& link = scenario.links[link_index];
   client.bytes_offered += bytes_sent;
-  if (bytes_delivered > 0) client.link_bytes[link_index] += bytes_delivered;
+  if (bytes_delivered == 0) return;
+  const ScenarioLink link = scenario.make_link(link_index);
+  client.link_bytes[link_index] += bytes_delivered;
   if (link.service_area_index) client.discovery_bytes += bytes_delivered;
   if (link.remote_rtt) client.remote_bytes += bytes_delivered;
 }

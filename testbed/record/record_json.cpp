@@ -64,7 +64,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRecord, shard_index, packet_count, un
                                    tunnel_drop_count, lags, cpu_s, steal_s, core_count, convergence_s,
                                    tunnel_bytes, cpu_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, back_end, seed, end_s, wall_time_s, clients, nodes,
-                                   shared_links, publishes, unscheduled_exits, series, emulators, notes)
+                                   shared_links, publishes, unscheduled_exits, series, emulators,
+                                   remote_offered_bytes, notes)
 // NOLINTEND
 
 nlohmann::json encode_record(const RunRecord& record) { return record; }

@@ -11,7 +11,7 @@ void append_elements(std::vector<Element>& destination, const std::vector<Elemen
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
-/// The shard that emulates a link counts its bytes, and the shard that runs a node reports all else.
+/// Each end of a link counts bytes in its own shard, and the shard that runs a node reports all else.
 void merge_nodes(std::vector<NodeRecord>& total, const std::vector<NodeRecord>& nodes) {
   for (const NodeRecord& node : nodes) {
     const auto sum = std::ranges::lower_bound(total, node.node_index, {}, &NodeRecord::node_index);
@@ -63,6 +63,12 @@ void merge_record(RunRecord& total, const RunRecord& shard) {
   total.end_s = std::max(total.end_s, shard.end_s);
   total.wall_time_s = std::max(total.wall_time_s, shard.wall_time_s);
   append_elements(total.clients, shard.clients);
+  for (const auto& [client_index, byte_count] : shard.remote_offered_bytes)
+    total.remote_offered_bytes[client_index] += byte_count;
+  for (ClientRecord& client : total.clients) {
+    if (const auto entry = total.remote_offered_bytes.extract(client.client_index))
+      client.bytes_offered += entry.mapped();
+  }
   merge_nodes(total.nodes, shard.nodes);
   append_elements(total.shared_links, shard.shared_links);
   std::ranges::sort(total.shared_links, {}, &SharedLinkRecord::link_index);

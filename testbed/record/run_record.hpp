@@ -10,7 +10,8 @@
 #include <vector>
 
 #include "base/result.hpp"
-#include "testbed/link/queued_link.hpp"
+#include "testbed/link/link.hpp"
+#include "testbed/link/link_load.hpp"
 #include "testbed/record/duration_histogram.hpp"
 
 namespace rankcast::testbed {
@@ -64,7 +65,7 @@ struct ClientRecord {
   std::optional<double> half_s;
   std::optional<double> last_byte_s;
   ActivityRecord activity;
-  std::map<size_t, uint64_t> link_bytes;  ///< Delivered, by the index in Scenario::links.
+  std::map<size_t, uint64_t> link_bytes;  ///< Delivered, by the index of the link, which can be implicit.
 };
 
 /// One origin or router. Counters start at time 0 and are summed over restarts.
@@ -174,6 +175,10 @@ struct RunRecord {
   std::vector<std::string> unscheduled_exits;  ///< One description each.
   TimeSeries series;
   std::vector<EmulatorRecord> emulators;  ///< One per shard; empty in a simulation.
+
+  /// By client of another shard: what the nodes of this shard have sent to it. merge_record() moves it to
+  /// ClientRecord::bytes_offered.
+  std::map<size_t, uint64_t> remote_offered_bytes;
 
   /// Sentences that the report shows, such as "Payload bytes were omitted."
   std::vector<std::string> notes;

@@ -90,7 +90,7 @@ TimeUses WaitCauses::measure_causes(const ClientRecord& client, double start_s, 
   TimeUses shares{};
   double total_bytes = 0;
   for (const auto& [link_index, byte_count] : client.link_bytes) {
-    const ScenarioLink& link = scenario_->links[link_index];
+    const ScenarioLink link = scenario_->make_link(link_index);
     const auto add_share = [&, weight = static_cast<double>(byte_count)](TimeUse use,
                                                                          const ConditionTimeline& timeline) {
       shares[static_cast<size_t>(use)] += weight * timeline.get_share(start_s, end_s);

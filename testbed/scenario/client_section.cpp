@@ -15,7 +15,7 @@ constexpr size_t kMaxRoutersPerInterface = 16;
 /// Each link behind a NAT takes one of Linux's 28,232 ephemeral ports.
 constexpr size_t kMaxLinksPerPublicAddress = 25'000;
 
-/// Above it, an interface with `discovery` has links only to its region and to the bootstrap routers.
+/// Above it, only the links of an interface to its region and to the bootstrap routers are not implicit.
 constexpr size_t kMaxDiscoveryLinkCount = 100'000;
 
 struct InterfacePlan {
@@ -98,11 +98,6 @@ void read_router_choice_keys(TableReader& table, ExpansionState& state, Interfac
   if (group.count * state.scenario.groups.back().count <= kMaxDiscoveryLinkCount) return;
   limit_remote_routers(state, plan);
   plan.router_count = std::min(group.count, plan.router_count);
-  if (plan.router_count < group.count) {
-    table.add_warning("discovery", fmt::format("reaches only the client's region and the bootstrap routers, "
-                                               "because clients times routers exceeds {}",
-                                               kMaxDiscoveryLinkCount));
-  }
 }
 
 void read_shared_link_keys(TableReader& table, const ExpansionState& state, InterfacePlan& plan) {
@@ -230,24 +225,18 @@ void add_interface(ExpansionState& state, InterfacePlan& plan, size_t host_index
   primary.budget_bytes = plan.budget_bytes;
   if (plan.remote_rtt) {
     primary.service_area_index = scenario.hosts[router_index].service_area_index;
+    primary.default_remote_rtt = *plan.remote_rtt;
     primary.bootstrap_index = find_bootstrap_index(scenario, plan, primary);
     primary.address_index = state.address_counts[*primary.service_area_index]++;
   }
   join_shared_link(state, plan, primary);
 
-  ScenarioLink alternate = primary;
   const std::vector<size_t> alternates = list_alternates(state, plan, host_index, router_index);
   primary.alternate_count = alternates.size();
-  alternate.primary_link_index = primary_index;
   for (const size_t alternate_index : alternates) {
-    const ScenarioHost& router = scenario.hosts[alternate_index];
-    alternate.upstream_host_index = alternate_index;
-    alternate.egress_link_index = router.egress_link_index;
+    ScenarioLink alternate = scenario.make_alternate_link(primary_index, alternate_index);
     alternate.bootstrap_index = find_bootstrap_index(scenario, plan, alternate);
-    alternate.remote_rtt = std::nullopt;
-    if (plan.remote_rtt && router.service_area_index != alternate.service_area_index)
-      alternate.remote_rtt = find_region_rtt(state, router_index, alternate_index).value_or(*plan.remote_rtt);
-    scenario.links.push_back(alternate);
+    scenario.links.push_back(std::move(alternate));
   }
 }
 
@@ -290,6 +279,16 @@ void connect_client(ExpansionState& state, size_t host_index, std::vector<Interf
 }
 
 }  // namespace
+
+void add_implicit_links(Scenario& scenario) {
+  const auto router_count = static_cast<size_t>(std::ranges::count_if(
+      scenario.hosts, [](const ScenarioHost& host) { return host.service_area_index.has_value(); }));
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    if (link.service_area_index && !link.primary_link_index && link.alternate_count + 1 < router_count)
+      scenario.implicit_primary_indices.push_back(index);
+  }
+}
 
 void expand_client_group(TableReader& table, ExpansionState& state) {
   table.reject_unknown_keys({"name", "count", "content", "object_selection", "interfaces", "arrival",

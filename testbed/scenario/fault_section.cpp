@@ -69,6 +69,7 @@ void add_partition_directions(TableReader& table, const Scenario& scenario, Faul
       if (selection != Selection::kFirst) fault.link_directions.push_back({link_index, inbound});
     }
   }
+  fault.member_indices.assign(members.begin(), members.end());
   fault.blocks_outbound = selection != Selection::kSecond;
   fault.blocks_inbound = selection != Selection::kFirst;
 }
@@ -105,6 +106,12 @@ void read_rate_change(TableReader& table, const Scenario& scenario, Fault& fault
 
 void add_interface_directions(TableReader& table, const Scenario& scenario, Selection selection,
                               Fault& fault) {
+  if (scenario.hosts[fault.host_indices.front()].role != HostRole::kClient &&
+      !table.has_key("interface_index")) {
+    fault.member_indices = fault.host_indices;
+    std::ranges::sort(fault.member_indices);
+    fault.has_direction = {selection != Selection::kFirst, selection != Selection::kSecond};
+  }
   for (const size_t host_index : fault.host_indices) {
     for (const size_t link_index : read_interface_links(table, scenario, host_index)) {
       if (selection != Selection::kSecond) fault.link_directions.push_back({link_index, Direction::kUplink});
@@ -212,6 +219,7 @@ void expand_fault(TableReader& table, ExpansionState& state) {
     fault.host_indices.assign(targets.begin() + index, targets.begin() + index + targets_per_fault);
     fault.seed = state.random();
     read_action_parameters(table, scenario, fault);
+    std::sort(fault.link_directions.begin(), fault.link_directions.end());
     prototype.start_time += interval;
   }
 }

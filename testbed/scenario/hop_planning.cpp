@@ -1,6 +1,6 @@
 #include "testbed/scenario/hop_planning.hpp"
 
-#include <map>
+#include <set>
 
 namespace rankcast::testbed {
 namespace {
@@ -9,8 +9,9 @@ namespace {
 void set_tcp_flow_rtts(HopPlan& plan) {
   std::vector<Duration> rtt_sums(plan.hops.size());
   std::vector<int64_t> route_counts(plan.hops.size());
-  for (const std::vector<uint32_t>& route : plan.routes) {
-    Duration rtt{};
+  for (size_t link_index = 0; link_index < plan.routes.size(); ++link_index) {
+    const HopRoute& route = plan.routes[link_index];
+    Duration rtt = 2 * plan.route_delays[link_index];
     for (const uint32_t index : route) rtt += 2 * plan.hops[index].parameters.downlink.delay;
     for (const uint32_t index : route) {
       rtt_sums[index] += rtt;
@@ -22,41 +23,61 @@ void set_tcp_flow_rtts(HopPlan& plan) {
         rtt_sums[index] / std::max<int64_t>(route_counts[index], 1);
 }
 
+HopRoute list_shared_hops(const ScenarioLink& link) {
+  const std::vector<size_t> indices = link.list_shared_links();
+  return {indices.begin(), indices.end()};
+}
+
+void add_implicit_route_parts(const Scenario& scenario, HopPlan& plan) {
+  if (scenario.implicit_primary_indices.empty()) return;
+  std::set<HopRoute> upstream_parts;
+  for (const ScenarioHost& host : scenario.hosts) {
+    if (host.service_area_index)
+      upstream_parts.insert(list_shared_hops({.egress_link_index = host.egress_link_index}));
+  }
+  plan.upstream_parts.assign(upstream_parts.begin(), upstream_parts.end());
+  for (const size_t index : scenario.implicit_primary_indices) {
+    const HopRoute& route = plan.routes[index];
+    plan.downstream_parts.emplace_back(route.begin() + (scenario.links[index].egress_link_index ? 1 : 0),
+                                       route.end());
+  }
+}
+
 }  // namespace
 
+HopRoute make_alternate_route(const HopPlan& plan, const ScenarioLink& link) {
+  HopRoute route = list_shared_hops(link);
+  route.push_back(plan.routes[link.primary_link_index.value()].back());
+  return route;
+}
+
 HopPlan plan_hops(const Scenario& scenario) {
-  std::vector<bool> has_rate_fault(scenario.links.size());
+  std::vector<bool> needs_hop(scenario.links.size());
   for (const Fault& fault : scenario.faults) {
-    for (const size_t link_index : fault.rate_link_indices) has_rate_fault[link_index] = true;
+    for (const size_t link_index : fault.rate_link_indices) needs_hop[link_index] = true;
   }
+  for (const size_t link_index : scenario.implicit_primary_indices) needs_hop[link_index] = true;
   HopPlan plan;
-  for (const SharedLink& link : scenario.shared_links) plan.hops.push_back({link.parameters, link.seed});
-  // By interface and RTT. Such a hop only delays.
-  std::map<std::pair<std::optional<size_t>, Duration>, uint32_t> remote_hop_indices;
-  plan.routes.resize(scenario.links.size());
+  for (const SharedLink& link : scenario.shared_links)
+    plan.hops.push_back({link.parameters, link.seed, link.is_egress});
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];
-    std::vector<uint32_t>& route = plan.routes[index];
-    for (const size_t hop_index : link.list_shared_links()) route.push_back(static_cast<uint32_t>(hop_index));
-    if (link.remote_rtt > 0s) {
-      const auto [entry, is_new] =
-          remote_hop_indices.try_emplace({link.primary_link_index, *link.remote_rtt}, plan.hops.size());
-      const DirectionParameters direction{.delay = *link.remote_rtt / 2, .mtu_bytes = SIZE_MAX};
-      if (is_new) plan.hops.push_back({{direction, direction}});
-      route.insert(route.begin() + (link.egress_link_index ? 1 : 0), entry->second);
-    }
+    HopRoute& route = plan.routes.emplace_back(list_shared_hops(link));
+    plan.route_delays.push_back(get_route_delay(link));
     if (link.primary_link_index) {
-      route.push_back(plan.routes[*link.primary_link_index].back());
-    } else if (!route.empty() || link.alternate_count > 0 || has_rate_fault[index] ||
+      route = make_alternate_route(plan, link);
+    } else if (!route.empty() || link.alternate_count > 0 || needs_hop[index] ||
                link.parameters.downlink.queue != QueueKind::kFifo ||
                link.parameters.downlink.tcp_flows.count > 0) {
       route.push_back(static_cast<uint32_t>(plan.hops.size()));
-      plan.hops.push_back({link.parameters, link.downlink_seed});
+      plan.hops.push_back(
+          {.parameters = link.parameters, .seed = link.downlink_seed, .has_load_series = false});
       // The link's own model applies the MTU, which a fault can raise.
       LinkParameters& parameters = plan.hops.back().parameters;
       parameters.downlink.mtu_bytes = parameters.uplink.mtu_bytes = SIZE_MAX;
     }
   }
+  add_implicit_route_parts(scenario, plan);
   set_tcp_flow_rtts(plan);
   return plan;
 }

@@ -45,19 +45,10 @@ void expand_region_rtts(TableReader& table, ExpansionState& state) {
   for (const size_t region : regions) {
     for (const size_t other_region : other_regions) {
       if (region == other_region) continue;
-      state.region_rtts[std::minmax(region, other_region)] =
+      state.scenario.region_rtts[std::minmax(region, other_region)] =
           from_seconds(rtt_ms.sample_log_uniform(state.random) / 1000);
     }
   }
-}
-
-std::optional<Duration> find_region_rtt(const ExpansionState& state, size_t host_index,
-                                        size_t other_host_index) {
-  const std::optional<size_t> region = state.scenario.hosts[host_index].region_index;
-  const std::optional<size_t> other_region = state.scenario.hosts[other_host_index].region_index;
-  if (!region || !other_region) return std::nullopt;
-  const auto entry = state.region_rtts.find(std::minmax(*region, *other_region));
-  return entry == state.region_rtts.end() ? std::nullopt : std::optional(entry->second);
 }
 
 }  // namespace rankcast::testbed

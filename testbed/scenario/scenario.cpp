@@ -71,6 +71,7 @@ Scenario expand_document(const toml::table& document, std::optional<uint64_t> se
     for (const size_t shared_index : link.list_shared_links())
       link.parameters.is_udp_blocked |= scenario.shared_links[shared_index].parameters.is_udp_blocked;
   }
+  add_implicit_links(scenario);
   expand_tables(root, "faults", state, expand_fault);
   expand_tables(root, "criteria", state, expand_criterion);
   return std::move(scenario);
@@ -111,21 +112,6 @@ std::set<size_t> Scenario::list_warm_routers() const {
   for (const ContentGroup& content : contents)
     host_indices.insert(content.warm_host_indices.begin(), content.warm_host_indices.end());
   return host_indices;
-}
-
-std::pair<size_t, size_t> Scenario::get_link_ends(LinkDirection link_direction) const {
-  const ScenarioLink& link = links[link_direction.link_index];
-  if (link_direction.direction == Direction::kUplink)
-    return {link.downstream_host_index, link.upstream_host_index};
-  return {link.upstream_host_index, link.downstream_host_index};
-}
-
-std::vector<size_t> Scenario::list_host_links(size_t host_index) const {
-  if (hosts[host_index].role != HostRole::kClient) return hosts[host_index].link_indices;
-  std::vector<size_t> link_indices;
-  for (const size_t link_index : hosts[host_index].link_indices)
-    std::ranges::copy(list_interface_links(link_index), std::back_inserter(link_indices));
-  return link_indices;
 }
 
 std::string read_unique_name(TableReader& table, const std::vector<std::string_view>& existing_names) {

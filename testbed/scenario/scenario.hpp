@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -133,6 +134,7 @@ struct ScenarioLink {
   std::optional<size_t> service_area_index;
   std::optional<Duration> remote_rtt;     ///< The extra RTT, if the router is outside that service area.
   std::optional<size_t> bootstrap_index;  ///< The router's index in the path, if the path lists it.
+  Duration default_remote_rtt{};          ///< Applies to regions without [[region_rtts]].
   size_t address_index = 0;  ///< Numbers the public IP addresses of the clients in that service area.
 
   /// Returns those of `egress_link_index` and `shared_link_index` that are set, in that order.
@@ -211,12 +213,18 @@ struct Fault {
 
   /// kPartition and kLinkDown: the directions to block. kSetMtu: both directions of each link. kAddLoss: the
   /// lossy directions. kNatRebind: the uplink of each link whose downstream end changes its address.
+  /// It is sorted, and has no implicit link; see Scenario::is_link_affected().
   std::vector<LinkDirection> link_directions;
-  size_t mtu_bytes = 0;      ///< kSetMtu
-  double probability = 0;    ///< kCorruptPayload and kAddLoss
-  size_t content_index = 0;  ///< kCorruptStorage
-  uint64_t byte_count = 0;   ///< kCorruptStorage: per target, over all objects of the content.
-  Duration clock_step{};     ///< kStepClock
+
+  /// kPartition: the sorted hosts on the side of the targets. Otherwise the targets, if they are nodes and
+  /// the fault covers all their links to clients.
+  std::vector<size_t> member_indices;
+  std::array<bool, 2> has_direction{};  ///< By Direction, for the latter case.
+  size_t mtu_bytes = 0;                 ///< kSetMtu
+  double probability = 0;               ///< kCorruptPayload and kAddLoss
+  size_t content_index = 0;             ///< kCorruptStorage
+  uint64_t byte_count = 0;              ///< kCorruptStorage: per target, over all objects of the content.
+  Duration clock_step{};                ///< kStepClock
   uint64_t seed = 0;
 
   // kSetRate
@@ -254,6 +262,11 @@ struct Scenario {
   std::vector<HostGroup> groups;
   std::vector<ScenarioHost> hosts;  ///< Origins and routers in file order, then clients.
   std::vector<ScenarioLink> links;
+
+  /// The primary links of the interfaces with `discovery` for which `links` lacks a router that clients can
+  /// discover. Each has an implicit link to each such router, with an index from `links.size()`.
+  std::vector<size_t> implicit_primary_indices;
+  std::map<std::pair<size_t, size_t>, Duration> region_rtts;  ///< The lower region index is first.
   std::vector<SharedLink> shared_links;
   std::vector<ContentGroup> contents;
   std::vector<ContentObject> objects;
@@ -286,8 +299,21 @@ struct Scenario {
   /// Returns the host indices of the sender and the receiver.
   [[nodiscard]] std::pair<size_t, size_t> get_link_ends(LinkDirection link_direction) const;
 
-  /// Returns all links of the host, including those to alternate routers.
+  /// Returns all links of the host, including those to alternate routers, but no implicit link.
   [[nodiscard]] std::vector<size_t> list_host_links(size_t host_index) const;
+
+  /// Returns the RTT that [[region_rtts]] gives to the regions of two nodes, if any.
+  [[nodiscard]] std::optional<Duration> find_region_rtt(size_t host_index, size_t other_host_index) const;
+
+  /// Returns the link from the interface of the link `primary_index` to another router.
+  [[nodiscard]] ScenarioLink make_alternate_link(size_t primary_index, size_t router_index) const;
+
+  // These include the implicit links.
+  [[nodiscard]] size_t count_links() const;
+  [[nodiscard]] std::optional<size_t> find_link(size_t primary_index, size_t router_index) const;
+  [[nodiscard]] ScenarioLink make_link(size_t link_index) const;
+  [[nodiscard]] size_t get_primary_index(size_t link_index) const;
+  [[nodiscard]] bool is_link_affected(const Fault& fault, LinkDirection link_direction) const;
 };
 
 /// Returns `name` as a file name or name component. Unusual characters are percent-encoded.

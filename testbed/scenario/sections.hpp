@@ -33,8 +33,7 @@ struct ExpansionState {
   std::map<size_t, OpenSharedLinks> open_shared_links;  ///< With `shared_across_groups`, by link class.
   std::map<size_t, size_t> address_counts;              ///< Of clients, by service area.
 
-  std::map<std::pair<size_t, size_t>, Duration> region_rtts;  ///< The lower region index is first.
-  size_t region_pair_count = 0;                               ///< Of all [[region_rtts]], with repetitions.
+  size_t region_pair_count = 0;  ///< Of all [[region_rtts]], with repetitions.
 
   /// Reseeded for each table, so that changing one table does not resample the others.
   Random random{0};
@@ -46,16 +45,13 @@ void expand_region_rtts(TableReader& table, ExpansionState& state);
 void expand_links(TableReader& table, ExpansionState& state);
 void expand_content(TableReader& table, ExpansionState& state);
 void expand_client_group(TableReader& table, ExpansionState& state);
+void add_implicit_links(Scenario& scenario);
 void expand_fault(TableReader& table, ExpansionState& state);
 void expand_criterion(TableReader& table, ExpansionState& state);
 
 /// Returns whether each region is in the array `key`, or an empty vector without that key.
 std::vector<bool> read_regions(TableReader& table, std::string_view key, const Scenario& scenario);
 bool is_in_regions(const ScenarioHost& host, const std::vector<bool>& regions);
-
-/// Returns the RTT that [[region_rtts]] gives to the regions of two nodes, if any.
-std::optional<Duration> find_region_rtt(const ExpansionState& state, size_t host_index,
-                                        size_t other_host_index);
 
 template <class Named>
 std::vector<std::string_view> list_names(const std::vector<Named>& values) {

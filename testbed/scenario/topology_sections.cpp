@@ -35,7 +35,8 @@ void add_node_link(ExpansionState& state, size_t host_index, size_t upstream_hos
   add_link(state, host_index, upstream_host_index, class_index);
   ScenarioLink& link = state.scenario.links.back();
   link.egress_link_index = egress_link_index;
-  const Duration region_delay = find_region_rtt(state, host_index, upstream_host_index).value_or(0s) / 2;
+  const Duration region_delay =
+      state.scenario.find_region_rtt(host_index, upstream_host_index).value_or(0s) / 2;
   link.parameters.downlink.delay += region_delay;
   link.parameters.uplink.delay += region_delay;
 }

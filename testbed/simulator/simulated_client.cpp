@@ -67,10 +67,9 @@ void SimulatedClient::finish_record(TimeSeries& series) {
   disk_.reset();
 
   DelayHistogram queue_delays;
-  for (const size_t link_index : get_context().scenario->list_host_links(get_host_index())) {
-    queue_delays.add_histogram(get_context()
-                                   .network.get_link_model(to_link_id(link_index), Direction::kDownlink)
-                                   .get_queue_delays());
+  for (const SimulatedLinks::Link& link : get_context().links.list_upstream_links(get_host_index())) {
+    queue_delays.add_histogram(
+        get_context().network.get_link_model(link.id, Direction::kDownlink).get_queue_delays());
   }
   if (const Duration delay = queue_delays.get_quantile(0.95); delay > 0s)
     record_->queue_delay_p95_ms = 1000 * to_seconds(delay);

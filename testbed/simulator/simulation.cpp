@@ -202,11 +202,12 @@ bool Simulation::is_workload_finished() {
 void Simulation::update_link_totals() {
   const Scenario& scenario = *context_.scenario;
   std::map<size_t, NodeRecord> totals;
-  for (size_t index = 0; index < scenario.links.size(); ++index) {
-    for (const Direction direction : kDirections) {
-      const LinkCounters& counters =
-          get_network().get_link_model(to_link_id(index), direction).get_counters();
-      add_node_traffic(scenario, {index, direction}, counters.bytes_sent, counters.bytes_delivered, totals);
+  for (size_t host_index = 0; host_index < scenario.hosts.size(); ++host_index) {
+    for (const auto& [index, id] : context_.links.list_upstream_links(host_index)) {
+      for (const Direction direction : kDirections) {
+        const LinkCounters& counters = get_network().get_link_model(id, direction).get_counters();
+        add_node_traffic(scenario, {index, direction}, counters.bytes_sent, counters.bytes_delivered, totals);
+      }
     }
   }
   for (NodeRecord& node : record_.nodes) {
@@ -221,9 +222,8 @@ void Simulation::finish_record() {
   record_.end_s = context_.get_time_s();
   update_link_totals();
   for (ClientRecord& client : record_.clients) {
-    for (const size_t index : context_.scenario->list_host_links(client.client_index)) {
-      const LinkCounters& counters =
-          get_network().get_link_model(to_link_id(index), Direction::kDownlink).get_counters();
+    for (const auto& [index, id] : context_.links.list_upstream_links(client.client_index)) {
+      const LinkCounters& counters = get_network().get_link_model(id, Direction::kDownlink).get_counters();
       add_client_traffic(*context_.scenario, index, counters.bytes_sent, counters.bytes_delivered, client);
     }
   }

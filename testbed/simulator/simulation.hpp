@@ -43,7 +43,6 @@ class Simulation {
   void apply_fault(const FaultEvent& event);
   void start_recoveries();
   void apply_host_fault(const Fault& fault, size_t host_index, bool is_active);
-  void apply_link_fault(const Fault& fault, const LinkDirection& target, bool is_active);
   void record_samples();
 
   /// Returns the IP bytes that the origins have sent since the last call.

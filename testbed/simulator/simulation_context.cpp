@@ -1,8 +1,5 @@
 #include "testbed/simulator/simulation_context.hpp"
 
-#include "testbed/faults/fault_state.hpp"
-#include "testbed/scenario/hop_planning.hpp"
-
 namespace rankcast::testbed {
 namespace {
 
@@ -50,25 +47,6 @@ NetworkOptions choose_network_options(const Scenario& scenario, const Simulation
           .thread_count = options.thread_count};
 }
 
-void build_network(const Scenario& scenario, Network& network) {
-  for (size_t index = 0; index < scenario.hosts.size(); ++index) network.add_host();
-  std::map<size_t, std::vector<LinkId>> nat_links;  // By shared link.
-  for (size_t index = 0; index < scenario.links.size(); ++index) {
-    const ScenarioLink& link = scenario.links[index];
-    const bool is_client = scenario.hosts[link.downstream_host_index].role == HostRole::kClient;
-    const size_t socket_index = is_client ? get_interface_index(scenario, index) : 0;
-    network.add_link(to_host_id(link.downstream_host_index), to_host_id(link.upstream_host_index),
-                     link.parameters, static_cast<uint16_t>(socket_index));
-    if (link.service_area_index) {
-      network.set_address_block(to_link_id(index), get_address_block(*link.service_area_index));
-      network.rebind_nat(to_link_id(index));
-    }
-    if (scenario.has_shared_address(link)) nat_links[*link.shared_link_index].push_back(to_link_id(index));
-  }
-  for (const auto& [shared_link_index, links] : nat_links) network.share_public_address(links);
-  network.set_hop_plan(plan_hops(scenario));
-}
-
 }  // namespace
 
 bool needs_payload(const Scenario& scenario) {
@@ -82,9 +60,8 @@ SimulationContext::SimulationContext(const Scenario& simulated_scenario, Simulat
       options(std::move(simulation_options)),
       network_options(choose_network_options(*scenario, options)),
       network(network_options),
+      links(*scenario, network),
       network_key{derive_seed("network key")} {
-  build_network(*scenario, network);
-
   node_trust_store.add_key(derive_public_key(get_signing_key(true)));
   client_trust_store = std::make_shared<TrustStore>(node_trust_store);
   // Origins and routers carry untrusted content, so that the scenario tests the clients' own check.

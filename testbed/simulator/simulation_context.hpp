@@ -5,16 +5,13 @@
 #include "testbed/network/network.hpp"
 #include "testbed/network/simulated_identity.hpp"
 #include "testbed/scenario/scenario.hpp"
+#include "testbed/simulator/simulated_links.hpp"
 #include "testbed/simulator/simulation_options.hpp"
 
 namespace rankcast::testbed {
 
 inline constexpr std::string_view kSimulatedStoreDirectory = "/store";
 inline constexpr std::string_view kSimulatedOutputPath = "/output";
-
-/// The network numbers the scenario's hosts and links as the scenario does. Those of publishers follow.
-constexpr HostId to_host_id(size_t host_index) { return HostId{static_cast<uint32_t>(host_index)}; }
-constexpr LinkId to_link_id(size_t link_index) { return LinkId{static_cast<uint32_t>(link_index)}; }
 
 /// Returns whether a fault alters payload bytes, or makes a client resume from its file.
 bool needs_payload(const Scenario& scenario);
@@ -37,6 +34,7 @@ struct SimulationContext {
   SimulationOptions options;
   NetworkOptions network_options;
   Network network;
+  SimulatedLinks links;
   NetworkKey network_key;
   std::shared_ptr<const TrustStore> client_trust_store;
   TrustStore node_trust_store;

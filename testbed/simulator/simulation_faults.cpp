@@ -17,7 +17,7 @@ void Simulation::apply_fault(const FaultEvent& event) {
   for (const size_t host_index : fault.host_indices) {
     if (host_index < daemons_.size() || !has_ended_) apply_host_fault(fault, host_index, !event.is_revert);
   }
-  for (const LinkDirection& target : fault.link_directions) apply_link_fault(fault, target, !event.is_revert);
+  context_.links.apply_fault(fault, !event.is_revert);
   for (const auto& [hop_index, factor] :
        fault_state_.list_hop_rate_factors(fault, get_network().get_hop_plan()))
     get_network().set_hop_rate_factor(hop_index, factor);
@@ -68,16 +68,6 @@ void Simulation::apply_host_fault(const Fault& fault, size_t host_index, bool is
       break;
     default:
       break;
-  }
-}
-
-void Simulation::apply_link_fault(const Fault& fault, const LinkDirection& target, bool is_active) {
-  LinkModel& model = get_network().get_link_model(to_link_id(target.link_index), target.direction);
-  if (fault.action == FaultAction::kNatRebind) {
-    get_network().rebind_nat(to_link_id(target.link_index));
-  } else {
-    const LinkParameters& parameters = context_.scenario->links[target.link_index].parameters;
-    apply_fault_to_model(fault, is_active, parameters.get_direction(target.direction), model);
   }
 }
 

@@ -300,6 +300,17 @@ def test_bootstrap_router_of_another_shard_refers_clients_to_their_region(start_
     assert report["metrics"]["remote_byte_ratio"]["max"] < 0.5
 
 
+def test_clients_of_a_lost_region_reach_the_routers_of_another_shard(start_run, tmp_path):
+    scenario = (Path(__file__).parents[2] / "scenarios/lost-region.toml").read_text()
+    report = merge_reports(tmp_path, run_shards(start_run, tmp_path, scenario))
+    assert all(entry["passed"] for entry in report["criteria"])
+    assert report["metrics"]["remote_byte_ratio"]["max"] > 0.3
+    # What routers send to the clients of other shards counts too.
+    assert 1.04 < report["metrics"]["send_amplification"]["max"] < 1.3
+    # No packet crosses twice.
+    assert sum(emulator["tunnel_bytes"] for emulator in report["emulators"]) < 1.3 * (8 + 5) * 8_000_000
+
+
 @pytest.mark.parametrize("variant", ["plain", "timed_publish", "shared_links"])
 def test_shards_merge_into_one_report(start_run, tmp_path, variant):
     has_timed_publish = variant == "timed_publish"

@@ -20,38 +20,59 @@ class RecordingPort final : public Port {
 
 /// Drives a link in virtual time, without sockets.
 struct LinkFixture {
-  explicit LinkFixture(const LinkParameters& parameters) : scenario_link{.parameters = parameters} {
-    link.open_link();
+  explicit LinkFixture(const LinkParameters& parameters, std::optional<Duration> idle_timeout = {})
+      : link(context, {.parameters = parameters},
+             {.make_upstream_port =
+                  [this](MessageReceiver receiver) {
+                    ++opened_port_count;
+                    upstream_receiver = std::move(receiver);
+                    return std::make_unique<RecordingPort>(upstream_datagrams);
+                  },
+              .idle_timeout = idle_timeout}) {
+    link.attach_downstream_end(arrivals, timer);
+  }
+
+  void send_uplink(TimePoint now, const Bytes& datagram) {
+    link.send_uplink(now, SharedBytes(datagram), datagram.size(), EcnCodepoint::kNotEct);
+  }
+
+  void send_downlink(TimePoint now, const Bytes& bytes, size_t datagram_bytes = 1200) const {
+    upstream_receiver(now, {.bytes = bytes, .datagram_bytes = datagram_bytes});
+  }
+
+  /// Opens the upstream end with a packet that the test does not see.
+  void open_link() {
+    send_uplink(TimePoint(1s), Bytes{0});
+    link.deliver_uplink(TimePoint(2s));
+    upstream_datagrams.clear();
+    link.take_traffic();
   }
 
   void deliver_packets(TimePoint now) {
-    link.deliver_downlink(now, now);
+    while (arrivals.get_front_time() <= now) {
+      const LinkPacket packet = arrivals.pop_packet();
+      const ByteSpan datagram = packet.datagram.get_bytes();
+      if (link.accept_downlink_packet(now, packet))
+        downstream_datagrams.emplace_back(datagram.begin(), datagram.end());
+    }
     link.deliver_uplink(now);
   }
 
-  ScenarioLink scenario_link;
   WorkerContext context;
   Timer timer;
-  PortReceiver send_downlink;
+  ArrivalQueue arrivals;
+  MessageReceiver upstream_receiver;
+  size_t opened_port_count = 0;
   std::vector<Bytes> upstream_datagrams;
   std::vector<Bytes> downstream_datagrams;
-  EmulatedLink link{context, scenario_link,
-                    [this](PortReceiver receiver) {
-                      send_downlink = std::move(receiver);
-                      return std::make_unique<RecordingPort>(upstream_datagrams);
-                    },
-                    timer,
-                    [this](TimePoint /*arrival_time*/, ByteSpan datagram, EcnCodepoint /*ecn*/) {
-                      downstream_datagrams.emplace_back(datagram.begin(), datagram.end());
-                    }};
+  EmulatedLink link;
 };
 
 constexpr TimePoint kStartTime{100s};
 
 TEST(EmulatedLink, DeliversAfterTheDelayAndMeasuresItsLag) {
   LinkFixture fixture({.uplink = {.delay = 10ms}});
-  fixture.link.send_uplink(kStartTime, Bytes{1, 2}, EcnCodepoint::kNotEct);
-  EXPECT_EQ(fixture.timer.deadline, kStartTime + 10ms);
+  fixture.send_uplink(kStartTime, Bytes{1, 2});
   fixture.deliver_packets(kStartTime + 9ms);
   EXPECT_TRUE(fixture.upstream_datagrams.empty());
   fixture.deliver_packets(kStartTime + 17ms);
@@ -59,21 +80,55 @@ TEST(EmulatedLink, DeliversAfterTheDelayAndMeasuresItsLag) {
   EXPECT_NEAR(*fixture.context.reactor.take_counters().lags.get_percentile_ms(0.99), 7, 0.25);
 }
 
+TEST(EmulatedLink, SplitsAMessageAndSchedulesItsArrival) {
+  LinkFixture fixture({.downlink = {.delay = 10ms}});
+  fixture.open_link();
+  fixture.send_downlink(kStartTime, Bytes{1, 2, 3, 4, 5}, 2);
+  EXPECT_EQ(fixture.timer.deadline, kStartTime + 10ms);
+  fixture.deliver_packets(kStartTime + 10ms);
+  EXPECT_THAT(fixture.downstream_datagrams, testing::ElementsAre(Bytes{1, 2}, Bytes{3, 4}, Bytes{5}));
+}
+
+TEST(EmulatedLink, ReopensItsUpstreamEndOnlyAfterTheIdleTimeout) {
+  LinkFixture fixture({}, 5s);
+  for (const auto& [time, expected_count] : {std::pair(0s, 1), {4s, 1}, {8s, 1}, {15s, 2}}) {
+    fixture.deliver_packets(kStartTime + time);
+    fixture.send_uplink(kStartTime + time, Bytes{1});
+    fixture.deliver_packets(kStartTime + time + 1s);
+    EXPECT_EQ(fixture.opened_port_count, expected_count);
+  }
+}
+
 TEST(HopForwarder, PacketKeepsItsRemainingDelayBetweenShardsWithDifferentClocks) {
   for (const Duration remaining_delay : {-3ms, 20ms}) {
-    const Bytes bytes = encode_link_packet({.time = kStartTime + remaining_delay}, kStartTime);
-    EXPECT_EQ(parse_link_packet(bytes, EcnCodepoint::kNotEct, kStartTime + 1h).value().time,
+    const SharedBytes bytes(encode_link_packet_header({.time = kStartTime + remaining_delay}));
+    const Duration clock_offset = RemoteClock().update_offset(kStartTime, kStartTime + 1h);
+    EXPECT_EQ(parse_link_packet(bytes, EcnCodepoint::kNotEct, clock_offset).value().time,
               kStartTime + 1h + remaining_delay);
+  }
+}
+
+TEST(RemoteClock, IgnoresJitterAndFollowsDrift) {
+  for (const double drift : {-200e-6, 200e-6}) {
+    RemoteClock clock;
+    for (Duration time{}; time < 100s; time += 1ms) {
+      const Duration expected_offset = 1h + from_seconds(drift * to_seconds(time));
+      const Duration jitter = time % 10ms == 0ms ? 0ms : 4ms;
+      const Duration offset =
+          clock.update_offset(kStartTime + time, kStartTime + time + expected_offset + jitter);
+      ASSERT_LT(abs(offset - expected_offset), 20us);
+    }
   }
 }
 
 TEST(EmulatedLink, NatPassesPacketsOnlyAfterARecentOutboundPacket) {
   LinkFixture fixture({.has_nat = true});
-  fixture.send_downlink(kStartTime, Bytes{1}, EcnCodepoint::kNotEct);
+  fixture.open_link();
+  fixture.send_downlink(kStartTime, Bytes{1});
   fixture.deliver_packets(kStartTime + 1s);
-  fixture.link.send_uplink(kStartTime + 1s, Bytes{0}, EcnCodepoint::kNotEct);
-  fixture.send_downlink(kStartTime + 30s, Bytes{2}, EcnCodepoint::kNotEct);
-  fixture.send_downlink(kStartTime + 32s, Bytes{3}, EcnCodepoint::kNotEct);
+  fixture.send_uplink(kStartTime + 1s, Bytes{0});
+  fixture.send_downlink(kStartTime + 30s, Bytes{2});
+  fixture.send_downlink(kStartTime + 32s, Bytes{3});
   fixture.deliver_packets(kStartTime + 33s);
   EXPECT_THAT(fixture.downstream_datagrams, testing::ElementsAre(Bytes{2}));
 }
@@ -82,10 +137,11 @@ TEST(EmulatedLink, FaultsApplyToOneDirectionAndRevert) {
   for (const Fault& fault :
        {Fault{.action = FaultAction::kLinkDown}, Fault{.action = FaultAction::kSetMtu, .mtu_bytes = 1000}}) {
     LinkFixture fixture({});
+    fixture.open_link();
     for (const bool is_revert : {false, true}) {
       fixture.link.apply_fault(fault, Direction::kUplink, is_revert);
-      fixture.link.send_uplink(kStartTime, Bytes(1200), EcnCodepoint::kNotEct);
-      fixture.send_downlink(kStartTime, Bytes(1200), EcnCodepoint::kNotEct);
+      fixture.send_uplink(kStartTime, Bytes(1200));
+      fixture.send_downlink(kStartTime, Bytes(1200));
     }
     fixture.deliver_packets(kStartTime + 1s);
     EXPECT_EQ(fixture.upstream_datagrams.size(), 1);
@@ -98,7 +154,7 @@ TEST(EmulatedLink, ReordersAndDuplicatesWithoutLoss) {
   LinkFixture fixture({.uplink = {.reorder_rate = 0.2, .reorder_delay = 5ms, .duplicate_rate = 1}});
   std::vector<Bytes> expected;
   for (uint8_t index = 0; index < 100; ++index) {
-    fixture.link.send_uplink(kStartTime + index * 1ms, Bytes{index}, EcnCodepoint::kNotEct);
+    fixture.send_uplink(kStartTime + index * 1ms, Bytes{index});
     expected.insert(expected.end(), 2, Bytes{index});
   }
   fixture.deliver_packets(kStartTime + 1s);

@@ -196,6 +196,44 @@ uint64_t compute_ring_trace_hash(const NetworkOptions& options) {
   return network.get_trace_hash();
 }
 
+/// Each client sends to all servers, but starts with a link to only the first.
+uint64_t compute_mesh_trace_hash(const NetworkOptions& options) {
+  constexpr uint32_t kServerCount = 3;
+  constexpr uint32_t kHostCount = 200;
+  Network network(options);
+  std::deque<EchoNode> nodes(kHostCount);
+  for (EchoNode& node : nodes) network.start_node(network.add_host(), node);
+  HopPlan plan;
+  for (uint32_t index = 0; index < kHostCount; ++index) {
+    const bool is_server = index < kServerCount;
+    plan.hops.push_back({make_symmetric_link(is_server ? 1000 : 10, is_server ? 1ms : 10ms + (index * 100us)),
+                         index, is_server});
+    (is_server ? plan.upstream_parts : plan.downstream_parts).push_back({index});
+    if (is_server) continue;
+    plan.routes.push_back({0, index});
+    network.add_link(HostId{index}, HostId{0});
+    for (uint32_t server = 0; server < kServerCount; ++server)
+      nodes[index].pending_sends.emplace_back(NetworkPath{.remote = network.get_address(HostId{server})}, 9);
+  }
+  network.set_hop_plan(plan);
+  network.set_link_factory([&](HostId source, uint16_t /*socket_index*/, HostId destination) {
+    const auto index = static_cast<uint32_t>(source);
+    network.add_alternate_link(LinkId{index - kServerCount}, destination, {},
+                               {static_cast<uint32_t>(destination), index}, 30ms);
+  });
+  network.run_for(1s);
+  for (uint32_t index = kServerCount; index < kHostCount; ++index)
+    EXPECT_EQ(nodes[index].arrival_times.size(), 5 * kServerCount);
+  EXPECT_GT(nodes[1].arrival_times.front(), 35ms);
+  return network.get_trace_hash();
+}
+
+TEST(NetworkTraceTest, LinksThatAreCreatedOnFirstUseDependOnNeitherWindowsNorThreads) {
+  const uint64_t expected_hash = compute_mesh_trace_hash({});
+  EXPECT_EQ(compute_mesh_trace_hash({.max_window = 1s}), expected_hash);
+  EXPECT_EQ(compute_mesh_trace_hash({.max_window = 1s, .thread_count = 3}), expected_hash);
+}
+
 TEST(NetworkTraceTest, DependsOnTheSeedButNotOnWindowsOrThreads) {
   for (const Duration resolution : {Duration(1ns), Duration(1ms)}) {
     const uint64_t expected_hash = compute_ring_trace_hash({.timer_resolution = resolution});

@@ -94,6 +94,60 @@ TEST(ScenarioTest, ClientReachesItsRegionAndListsOnlyTheBootstrapRouters) {
   EXPECT_EQ(addresses.size(), 50);
 }
 
+TEST(ScenarioTest, ImplicitLinksHaveThePropertiesAndFaultsOfExplicitOnes) {
+  const auto expand_clients = [](std::string_view keys) {
+    return expand_text(fmt::format(R"([[client_groups]]
+name = "console"
+count = 20
+content = "patch"
+interfaces = [{{link_class = "lan", router_group = "edge", discovery = true, remote_rtt_ms = 70{}}}]
+)",
+                                   keys),
+                       R"([[faults]]
+at_s = 1
+action = "partition"
+group = "edge"
+indices = [0, 2]
+with_clients = true
+direction = "outbound"
+[[faults]]
+at_s = 1
+action = "add_loss"
+group = "edge"
+indices = [3]
+probability = 0.5
+direction = "downlink"
+[[faults]]
+at_s = 1
+action = "link_down"
+group = "console"
+indices = [1, 2, 3]
+direction = "uplink"
+)");
+  };
+  const Scenario expected = expand_clients("");
+  const Scenario scenario = expand_clients(R"(, bootstrap_group = "edge")");
+  size_t implicit_count = 0;
+  for (size_t expected_index = 0; expected_index < expected.links.size(); ++expected_index) {
+    const ScenarioLink& expected_link = expected.links[expected_index];
+    if (expected_link.downstream_host_index < kFirstClientIndex) continue;
+    const size_t primary_index = scenario.hosts[expected_link.downstream_host_index].link_indices.front();
+    const size_t index = scenario.find_link(primary_index, expected_link.upstream_host_index).value();
+    implicit_count += index >= scenario.links.size() ? 1 : 0;
+    EXPECT_EQ(scenario.make_link(index).remote_rtt, expected_link.remote_rtt);
+    EXPECT_EQ(scenario.find_link(primary_index, 0), std::nullopt);
+    for (const Direction direction : kDirections) {
+      EXPECT_EQ(scenario.get_link_ends({index, direction}),
+                expected.get_link_ends({expected_index, direction}));
+      for (size_t fault_index = 0; fault_index < scenario.faults.size(); ++fault_index) {
+        EXPECT_EQ(scenario.is_link_affected(scenario.faults[fault_index], {index, direction}),
+                  expected.is_link_affected(expected.faults[fault_index], {expected_index, direction}));
+      }
+    }
+  }
+  EXPECT_GT(implicit_count, 10);
+}
+
 TEST(ScenarioTest, PartitionWithClientsBlocksOnlyTheLinksThatLeaveTheRegion) {
   const Scenario scenario = parse_scenario(kDiscoveryText).value();
   std::vector<LinkDirection> expected_directions;
