@@ -335,6 +335,14 @@ TimePoint FetchJob::poll_name_requests(TimePoint now) {
   return lookup_->is_running() ? lookup_deadline : std::min(lookup_deadline, resolver_->poll(now));
 }
 
+TimePoint FetchJob::poll_requests(TimePoint now) {
+  const bool can_resolution_change = !resolver_->is_idle(now);
+  const TimePoint deadline =
+      std::min({poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
+  if (can_resolution_change && phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
+  return deadline;
+}
+
 void FetchJob::update_idle_state(TimePoint now, bool expects_only_record) {
   paths_->set_waiting(expects_only_record);
   // A lookup has its own timeout, but needs a failover if no router responds.
@@ -368,10 +376,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   apply_back_pressure();
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
-  const bool can_resolution_change = !resolver_->is_idle(now);
-  const TimePoint deadline =
-      std::min({path_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
-  if (can_resolution_change && phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
+  const TimePoint deadline = std::min(path_deadline, poll_requests(now));
   if (paths_->is_waiting_for_turn()) last_progress_time_ = now;
   // No record can arrive over exhausted paths.
   if (!paths_->are_budgets_exhausted())

@@ -73,6 +73,7 @@ class FetchJob final : private FetchOutputListener {
   void update_idle_state(TimePoint now, bool expects_only_record);
   TimePoint poll_transfer(TimePoint now);
   TimePoint poll_name_requests(TimePoint now);
+  TimePoint poll_requests(TimePoint now);
 
   /// Discards the paths' answers and the running waits for them, after a time in which the fetch has not
   /// listened.

@@ -56,7 +56,8 @@ void ParallelLoop::run_unclaimed_iterations(uint32_t loop_number, size_t thread_
     run_if_unclaimed(index);
   // The other threads reach their highest indices last.
   for (size_t index = iterations_.size(); index > 0; --index) run_if_unclaimed(index - 1);
-  if (finished_count > 0 && (unfinished_count_ -= finished_count) == 0) unfinished_count_.notify_one();
+  if (finished_count > 0 && unfinished_count_.fetch_sub(finished_count) == finished_count)
+    unfinished_count_.notify_one();
 }
 
 }  // namespace rankcast::testbed

@@ -51,7 +51,7 @@ blocked = {{downlink_mbps = 70, uplink_mbps = 20, rtt_ms = 30, loss_rate = 0.05,
                                   seed, sharing_case.tcp_megabytes, sharing_case.udp_megabytes, group_name,
                                   sharing_case.tcp_start_s, sharing_case.tcp_link_keys,
                                   sharing_case.udp_start_s, kSharedLinkKeys, sharing_case.service),
-                      {.payload_mode = PayloadMode::kOmitted});
+                      {.payload_mode = PayloadMode::kOmitted, .batches_input = false});
     EXPECT_TRUE(run.has_passed()) << run.summary;
     stretches.push_back(run.evaluation.criteria[0].value.value_or(NAN));
   }
