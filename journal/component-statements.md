@@ -101,5 +101,3 @@ Real processes on two shared cores, over loopback; 20,000 small files and one of
 - Two commands cannot preload into one output at once, so only one can wait with `--preload --wait`.
 - Paths that differ only in case, and links, are displaced instead of overridden.
 - `--estimate` and `--preload` omit the copies into and out of the store; the fetch counts them before its download.
-- `interrupted_earlier_outside_link_survives_rollback` stays. On the disk, a published link in place of an empty directory equals a directory that the player has moved, which another
-  case requires to stay. Only the index of the interrupted version can decide, and state format 1 has not recorded its name.

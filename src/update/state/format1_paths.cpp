@@ -28,6 +28,30 @@ bool has_file_ancestor(const FileTable& files, std::string_view path) {
   return false;
 }
 
+/// Returns whether the target of the link at `path` has an entry that `paths` list below `path`.
+bool has_listed_entry(FileSystem& file_system, const std::filesystem::path& output_path,
+                      std::span<const std::string> paths, const std::string& path) {
+  return std::ranges::any_of(paths, [&](const std::string& entry_path) {
+    return get_parent_path(entry_path) == path &&
+           file_system.get_link_status(output_path / entry_path).value_or(FileStatus());
+  });
+}
+
+/// Returns whether a link that is not older than the commit leads to a directory that cannot be the moved
+/// one. A move sets the change time of a directory, and keeps its entries.
+bool has_foreign_target(FileSystem& file_system, const std::filesystem::path& output_path,
+                        std::span<const std::string> paths, const std::string& path, const FileStatus& link,
+                        const FileTable& requested_files) {
+  const int64_t commit_time_ns =
+      get_target_status(file_system, output_path / kUpdateMarkerName).modification_time_ns;
+  const FileStatus target = get_target_status(file_system, output_path / path);
+  if (link.modification_time_ns < commit_time_ns || !target.is_directory) return false;
+  const bool needs_entries =
+      std::ranges::count(requested_files.get_entries(), path, &TreeEntry::directory) > 0;
+  return (needs_entries || target.change_time_ns < commit_time_ns) &&
+         !has_listed_entry(file_system, output_path, paths, path);
+}
+
 }  // namespace
 
 std::vector<std::string> read_format1_paths(FileSystem& file_system,
@@ -74,7 +98,9 @@ Result<PathList> find_format1_links(FileSystem& file_system, const std::filesyst
                                          (std::ranges::any_of(records, lists_directory) ||
                                           (get_target_status(file_system, output_path / path).is_directory &&
                                            !has_file_ancestor(index.files, path))));
-    if (!can_be_moved_directory || is_listed_target(version_paths, path, *target)) links.insert(path);
+    if (!can_be_moved_directory || is_listed_target(version_paths, path, *target) ||
+        has_foreign_target(file_system, output_path, paths, path, **status, index.files))
+      links.insert(path);
   }
   return links;
 }

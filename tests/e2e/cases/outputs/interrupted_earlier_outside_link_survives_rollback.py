@@ -30,7 +30,8 @@ earlier_binary = current_binary if IS_CONTROL else get_release_binary("RANKCAST_
 kill_environment = build_preload_environment(KILL_SOURCE)
 common_files = {f"data/{index}.pak": generate_bytes(index) for index in range(6)}
 failures = []
-for directory, directory_files in (("cache", {}), ("video", {"video/intro.ogv": b"intro"})):
+for directory, directory_files in (("cache", {}), ("video", {"video/intro.ogv": b"intro"}),
+                                   ("voice", {"voice/intro.ogg": b"intro"})):
     output, link_target = Path(directory, "starfall"), Path(directory, "common")
     link_target.mkdir(parents=True)
     Path(f"source-{directory}-1", directory).mkdir(parents=True)
@@ -43,6 +44,8 @@ for directory, directory_files in (("cache", {}), ("video", {"video/intro.ogv": 
     killed_fetch = trees.fetch_tree(f"{directory}-2", output, environment=kill_environment)
     require_condition(has_update_marker(output) and (output / directory).is_symlink(),
                       f"expected an interrupted commit with the link, got {killed_fetch.format_outcome()}")
+    if directory == "voice":
+        link_target.touch()  # Its change time is now that of a directory which has moved since the kill.
     trees.network.binary = current_binary
     fetch = trees.fetch_tree(f"{directory}-1", output)
     is_link, outside_files = (output / directory).is_symlink(), list(read_tree(link_target))
