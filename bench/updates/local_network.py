@@ -35,7 +35,7 @@ class Run:
 
 
 class LocalNetwork(contextlib.ExitStack):
-    def __init__(self, program: Path, parent_directory: Path) -> None:
+    def __init__(self, program: Path, parent_directory: Path, *router_arguments: str) -> None:
         super().__init__()
         self.program = program.resolve()
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent_directory.resolve())))
@@ -43,7 +43,7 @@ class LocalNetwork(contextlib.ExitStack):
         self.origins: list[str] = []
         for store_name in "ab":
             self.origins.append(self.start_daemon("origin", "--store", store_name, "--origin-count", "2")[0])
-        self.router, self.router_admin = self.start_daemon("router")
+        self.router, self.router_admin = self.start_daemon("router", *router_arguments)
 
     def start_daemon(self, *arguments: str, peers: list[str] | None = None) -> list[str]:
         """Returns the daemon's address and its admin address. `peers` replaces the origins."""
