@@ -33,8 +33,11 @@ Result<std::shared_ptr<StateLock>> acquire_preload_lock(FileSystem& file_system,
   return lock;
 }
 
-bool has_directory(FileSystem& file_system, const std::filesystem::path& path) {
-  return file_system.get_status(path).value_or(std::nullopt).value_or(FileStatus()).is_directory;
+Result<bool> has_directory(FileSystem& file_system, const std::filesystem::path& path) {
+  const auto status = file_system.get_status(path);
+  if (!status && status.error().file_cause != FileErrorCause::kAccessDenied)
+    return tl::unexpected(status.error());
+  return status.value_or(std::nullopt).value_or(FileStatus()).is_directory;
 }
 
 }  // namespace
@@ -79,21 +82,34 @@ void remove_partial_downloads(const StateDirectory& state) {
 
 std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
                                                 const std::filesystem::path& output_path) {
-  std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+  return find_checked_path(file_system, output_path)
+      .value_or(make_staging_path(output_path, kReservedPathPrefix));
+}
+
+Result<std::filesystem::path> StateDirectory::find_checked_path(FileSystem& file_system,
+                                                                const std::filesystem::path& output_path) {
+  const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
   const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
-  if (!has_directory(file_system, output_path)) return outer_path;
+  const Result<bool> has_output = has_directory(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(has_output);
+  if (!*has_output) return outer_path;
   // An existing directory can have a commit log or a staged version, also if the parent has become read-only.
   const bool is_outer_usable =
       !file_system.is_mount_point(output_path) &&
       (file_system.is_directory_writable(output_path.parent_path()) ||
        (file_system.get_link_status(outer_path).value_or(std::nullopt).value_or(FileStatus()).is_directory &&
         file_system.is_directory_writable(outer_path)));
-  return is_outer_usable && !has_directory(file_system, inner_path) ? outer_path : inner_path;
+  if (!is_outer_usable) return inner_path;
+  return has_directory(file_system, inner_path).map([&](bool exists) {
+    return exists ? inner_path : outer_path;
+  });
 }
 
 Result<StateDirectory> StateDirectory::open(FileSystem& file_system,
                                             const std::filesystem::path& output_path) {
-  return open_path(file_system, output_path, find_path(file_system, output_path));
+  return find_checked_path(file_system, output_path).and_then([&](const std::filesystem::path& path) {
+    return open_path(file_system, output_path, path);
+  });
 }
 
 Result<StateDirectory> StateDirectory::open_path(FileSystem& file_system,
@@ -127,7 +143,7 @@ Result<std::shared_ptr<StateLock>> StateDirectory::lock_existing_preload(
 std::shared_ptr<StateLock> StateDirectory::lock_waiting_fetch(FileSystem& file_system,
                                                               const std::filesystem::path& output_path) {
   const std::filesystem::path path = find_path(file_system, output_path);
-  if ((!has_directory(file_system, output_path) && !has_directory(file_system, path)) ||
+  if ((has_directory(file_system, output_path) != true && has_directory(file_system, path) != true) ||
       !create_state_directory(file_system, path, output_path))
     return nullptr;
   for (int index = 0; index < kWaitLockCount; ++index) {
@@ -168,7 +184,7 @@ std::vector<std::filesystem::path> StateDirectory::list_channel_directories(
   std::vector paths{output_path.parent_path() / name, make_staging_path(output_path, name),
                     output_path / name};
   if (find_path(file_system, output_path).parent_path() == output_path ||
-      (has_directory(file_system, output_path) &&
+      (has_directory(file_system, output_path) == true &&
        !file_system.is_directory_writable(output_path.parent_path()))) {
     std::swap(paths[0], paths[2]);
   } else if (file_system.get_status(paths[0]).value_or(std::nullopt) &&

@@ -89,6 +89,10 @@ class StateDirectory {
   /// nor write OUTPUT.rankcast.
   static std::filesystem::path find_path(FileSystem& file_system, const std::filesystem::path& output_path);
 
+  /// Like find_path(), but fails after an I/O error, for which that returns OUTPUT.rankcast.
+  static Result<std::filesystem::path> find_checked_path(FileSystem& file_system,
+                                                         const std::filesystem::path& output_path);
+
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
   [[nodiscard]] const std::filesystem::path& get_output_path() const { return output_path_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
