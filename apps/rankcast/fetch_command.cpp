@@ -20,6 +20,7 @@ struct FetchArguments : ClientArguments {
   bool is_stage = false;
   bool is_estimate = false;
   bool waits_for_release = false;
+  bool trusts_unchanged_files = false;
 };
 
 /// Returns the mode that follows a preload.
@@ -33,6 +34,7 @@ client::Options make_options(const FetchArguments& arguments, const std::string&
   options.output_path = arguments.output_path.value_or(name.substr(name.rfind('/') + 1));
   options.mode = arguments.is_preload ? client::Mode::kPreload : get_final_mode(arguments);
   options.waits_for_release = arguments.waits_for_release;
+  options.trusts_unchanged_files = arguments.trusts_unchanged_files;
   if (arguments.output_path == "-") {
     throw CommandError({ErrorCode::kInvalidArgument,
                         "--output cannot be stdout, because only a complete, verified file is delivered"});
@@ -163,6 +165,8 @@ void add_fetch_command(CLI::App& app) {
                 "Only show the bytes to download and the disk space needed")
       ->excludes("--preload", "--stage");
   command.add_flag("--wait", arguments->waits_for_release, "Wait for the end of an embargo, then install");
+  command.add_flag("--trust-unchanged", arguments->trusts_unchanged_files,
+                   "Do not verify kept files that have their recorded size and time");
   command.footer(command.get_footer() + "An interrupted fetch resumes when the same command is run again.");
   command.callback([arguments] { run_fetch(*arguments); });
 }

@@ -293,6 +293,11 @@ struct Options {
   /// For a channel of preloads: the fetch changes nothing if the channel's target precedes the installed
   /// version, unless this channel has installed that one.
   bool keeps_later_version = false;
+
+  /// An update of a directory does not read the files that it keeps, if they still have the size and the
+  /// modification time of their last verification. Status::kOk then does not vouch for those: a failing disk,
+  /// or a program that restores the time, can have changed them.
+  bool trusts_unchanged_files = false;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

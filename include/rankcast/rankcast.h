@@ -152,6 +152,7 @@ typedef struct rankcast_options {
   const char* const* path_labels;
 
   bool keeps_later_version;
+  bool trusts_unchanged_files;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}

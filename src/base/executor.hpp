@@ -17,6 +17,9 @@ class Executor {
   /// before it destroys the node, and discards the completions that have not run.
   virtual void submit_task(size_t queue_index, std::function<void()> work,
                            std::function<void(TimePoint)> completion) = 0;
+
+  /// Returns how many tasks can compute at the same time.
+  [[nodiscard]] virtual size_t get_core_count() const { return 1; }
 };
 
 /// The part of an executor that one user has to itself.

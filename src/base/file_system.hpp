@@ -69,6 +69,13 @@ class File {
   /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
   virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
 
+  /// Reads a range into the page cache, or starts that, so that the order of the calls is that of the disk's
+  /// requests. It guarantees nothing.
+  virtual void load_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}
+
+  /// Returns where the file starts on its device, or nullopt if the file system does not tell.
+  virtual std::optional<uint64_t> find_device_offset() { return std::nullopt; }
+
   /// Moves the modification time back by more than the resolution of any file system, so that the next write
   /// changes it even in the same clock tick. It has no effect if the time cannot be set.
   virtual void backdate_modification_time() {}

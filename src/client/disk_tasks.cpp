@@ -3,7 +3,19 @@
 #include <memory>
 #include <utility>
 
+#include "client/read_queue.hpp"
+
 namespace rankcast {
+
+DiskTasks::DiskTasks(Executor& executor, ResultHandler handle_result)
+    : executor_(&executor), handle_result_(std::move(handle_result)) {}
+
+DiskTasks::~DiskTasks() = default;
+
+ReadQueue& DiskTasks::get_read_queue() {
+  if (!read_queue_) read_queue_ = std::make_unique<ReadQueue>(*this, executor_->get_core_count());
+  return *read_queue_;
+}
 
 void DiskTasks::run_task(DiskQueue queue, Work work, Completion completion) {
   RANKCAST_ASSERT(!is_cancelling_);
@@ -33,7 +45,7 @@ void DiskTasks::run_task(DiskQueue queue, Work work, Completion completion) {
 void DiskTasks::run_on_all_queues(std::function<Work()> take_work, Completion completion) {
   const auto source = std::make_shared<std::function<Work()>>(std::move(take_work));
   std::vector<Work> first_tasks;
-  while (first_tasks.size() < kFileOutputQueueCount) {
+  while (first_tasks.size() < kWorkerQueueCount) {
     Work work = (*source)();
     if (!work) break;
     first_tasks.push_back(std::move(work));
@@ -63,6 +75,7 @@ void DiskTasks::cancel_tasks(TimePoint now, Completion completion) {
 void DiskTasks::finish_cancellation(TimePoint now) {
   if (has_tasks()) return;
   is_cancelling_ = false;
+  read_queue_.reset();
   if (const Completion completion = std::exchange(cancellation_completion_, {})) completion(now);
 }
 

@@ -1,57 +1,44 @@
 #include "client/output_comparison.hpp"
 
-#include "content/layout.hpp"
+#include "base/sha256_batch.hpp"
+#include "client/read_queue.hpp"
+#include "content/hash_tree.hpp"
 
 namespace rankcast {
 namespace {
 
-/// Bounds the time for which a cancellation waits.
-constexpr uint64_t kComparedBytesPerTask = 16 * kGenerationBytes;
+/// Two generations hash in about the time of one.
+constexpr GenerationIndex kGenerationsPerHashBatch = 2;
 
-struct Comparison {
-  DiskTasks* tasks;
-  File* file;
-  uint64_t size_bytes;
-  Digest expected_hash;
-  std::function<void(TimePoint, bool)> handle_result;
-  Sha256 hash;
-  Bytes buffer;
-  uint64_t offset = 0;
-  bool is_readable = true;
-
-  void hash_next_range() {
-    const uint64_t end = std::min(size_bytes, offset + kComparedBytesPerTask);
-    for (; is_readable && offset < end; offset += buffer.size()) {
-      buffer.resize(std::min<uint64_t>(kGenerationBytes, end - offset));
-      is_readable = file->read_at(offset, buffer) == buffer.size();
-      hash.add_bytes(buffer);
-    }
+/// Leaves the hashes of unreadable generations unchanged.
+void hash_file_generations(File& file, uint64_t size_bytes, GenerationIndex begin, GenerationIndex end,
+                           std::span<Digest> hashes) {
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kGenerationsPerHashBatch * kGenerationBytes);
+  for (GenerationIndex index = begin; index < end; index += kGenerationsPerHashBatch) {
+    const uint64_t offset = uint64_t{index} * kGenerationBytes;
+    const uint64_t end_offset = uint64_t{std::min(end, index + kGenerationsPerHashBatch)} * kGenerationBytes;
+    const MutableByteSpan bytes(buffer.get(), std::min(size_bytes, end_offset) - offset);
+    if (file.read_at(offset, bytes) != bytes.size()) return;
+    std::ranges::copy(compute_generation_hashes(bytes), hashes.subspan(index).begin());
   }
-};
-
-void continue_comparison(const std::shared_ptr<Comparison>& comparison) {
-  comparison->tasks->run_task(
-      DiskQueue::kHash,
-      [comparison] {
-        comparison->hash_next_range();
-        return Result<>{};
-      },
-      [comparison](TimePoint now) {
-        if (comparison->is_readable && comparison->offset < comparison->size_bytes) {
-          continue_comparison(comparison);
-        } else {
-          comparison->handle_result(
-              now, comparison->is_readable && comparison->hash.finish_digest() == comparison->expected_hash);
-        }
-      });
 }
 
 }  // namespace
 
 void compare_output(DiskTasks& tasks, File& file, const Manifest& manifest,
                     std::function<void(TimePoint, bool is_equal)> handle_result) {
-  continue_comparison(std::make_shared<Comparison>(&tasks, &file, manifest.size_bytes, manifest.content_hash,
-                                                   std::move(handle_result)));
+  const auto hashes =
+      std::make_shared<std::vector<Digest>>(ContentLayout(manifest.size_bytes).get_data_generation_count());
+  const auto hash_batch = [&file, hashes, size_bytes = manifest.size_bytes](GenerationIndex begin,
+                                                                            GenerationIndex end) {
+    hash_file_generations(file, size_bytes, begin, end, *hashes);
+    return Result<>();
+  };
+  tasks.get_read_queue().read_generations(
+      file, 0, hashes->size(), hash_batch,
+      [hashes, root = manifest.tree_root, handle_result = std::move(handle_result)](TimePoint now) {
+        handle_result(now, build_hash_tree(*hashes).root == root);
+      });
 }
 
 }  // namespace rankcast

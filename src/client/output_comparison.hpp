@@ -7,8 +7,8 @@
 
 namespace rankcast {
 
-/// Hashes `file`, which has the size of the content, and reports whether it matches. An unreadable file
-/// differs.
+/// Hashes the generations of `file`, which has the size of the content, and reports whether they have the
+/// signed tree root. An unreadable file differs.
 void compare_output(DiskTasks& tasks, File& file, const Manifest& manifest,
                     std::function<void(TimePoint, bool is_equal)> handle_result);
 

@@ -1,14 +1,9 @@
 #include "client/readback_check.hpp"
 
+#include "client/read_queue.hpp"
 #include "wire/crc32c.hpp"
 
 namespace rankcast {
-namespace {
-
-/// Bounds the time for which a cancellation waits.
-constexpr GenerationIndex kGenerationsPerReadback = 64;
-
-}  // namespace
 
 void ReadbackCheck::record_generation(GenerationIndex index, ByteSpan verified_bytes) {
   checksums_[index] = compute_crc32c(verified_bytes, 0);
@@ -18,15 +13,10 @@ void ReadbackCheck::check_file(DiskTasks& tasks, DiskTasks::Completion completio
   tasks.run_task(
       DiskQueue::kScanAndCommit, [this] { return staging_->seal_data_file(size_bytes_); },
       [this, &tasks, completion = std::move(completion)](TimePoint /*now*/) {
-        tasks.run_on_all_queues(std::bind_front(&ReadbackCheck::take_batch, this), completion);
+        tasks.get_read_queue().read_generations(
+            staging_->get_data_file(), 0, layout_.get_data_generation_count(),
+            std::bind_front(&ReadbackCheck::check_generations, this), completion);
       });
-}
-
-DiskTasks::Work ReadbackCheck::take_batch() {
-  const GenerationIndex begin = next_index_;
-  next_index_ = std::min(begin + kGenerationsPerReadback, layout_.get_data_generation_count());
-  if (begin == next_index_) return {};
-  return std::bind_front(&ReadbackCheck::check_generations, this, begin, next_index_);
 }
 
 Result<> ReadbackCheck::check_generations(GenerationIndex begin, GenerationIndex end) const {

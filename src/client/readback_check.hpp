@@ -20,18 +20,16 @@ class ReadbackCheck {
   /// Calls for different values of `index` may be concurrent.
   void record_generation(GenerationIndex index, ByteSpan verified_bytes);
 
-  /// Follows the last write. Seals the data file, and reads it on all disk queues.
+  /// Follows the last write. Seals the data file, and reads it.
   void check_file(DiskTasks& tasks, DiskTasks::Completion completion);
 
  private:
-  DiskTasks::Work take_batch();
   [[nodiscard]] Result<> check_generations(GenerationIndex begin, GenerationIndex end) const;
 
   StagingArea* staging_;
   uint64_t size_bytes_;
   ContentLayout layout_;
   std::vector<uint32_t> checksums_;
-  GenerationIndex next_index_ = 0;
 };
 
 }  // namespace rankcast

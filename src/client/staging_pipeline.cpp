@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/read_queue.hpp"
 #include "coding/generation.hpp"
 
 namespace rankcast {
@@ -47,6 +48,7 @@ void StagingPipeline::prepare_staging() {
           return;
         }
         const GenerationIndex count = layout_.get_data_generation_count();
+        staged_bytes_ = *staged_bytes;
         const uint64_t local_bytes = std::max(*staged_bytes, staging_->get_existing_size());
         scan_end_ = local_bytes >= manifest_.size_bytes ? count : local_bytes / kGenerationBytes;
         if (scan_end_ < count) missing_ranges_[scan_end_] = count;
@@ -108,43 +110,57 @@ void StagingPipeline::request_hash_pages() {
 }
 
 void StagingPipeline::scan_generations(GenerationIndex begin, ByteSpan hashes) {
-  auto result = std::make_shared<ScanResult>(std::min<size_t>(kHashesPerPage, scan_end_ - begin));
-  run_task(
-      DiskQueue::kScanAndCommit,
-      [this, begin, result, expected_hashes = Bytes(hashes.begin(), hashes.end())]() -> Result<> {
-        Bytes buffer;
-        for (size_t slot = 0; slot < result->size(); ++slot) {
-          const Result<bool> is_staged = reuse_generation(
-              begin + slot, ByteSpan(expected_hashes).subspan(slot * kDigestBytes, kDigestBytes), buffer);
-          RANKCAST_RETURN_IF_ERROR(is_staged);
-          if (*is_staged) readback_.record_generation(begin + slot, buffer);
-          (*result)[slot] = *is_staged;
-        }
-        return {};
-      },
-      [this, begin, result](TimePoint now) { apply_scan_result(now, begin, *result); });
+  const GenerationIndex end = std::min<size_t>(begin + kHashesPerPage, scan_end_);
+  const auto page = std::make_shared<ScannedPage>(ScannedPage{begin, Bytes(hashes.begin(), hashes.end())});
+  page->is_staged.resize(end - begin);
+  const auto scan_file = [=, this](File& file, uint64_t size_bytes, const DiskTasks::Completion& completion) {
+    const uint64_t file_end = (size_bytes + kGenerationBytes - 1) / kGenerationBytes;
+    tasks_->get_read_queue().read_generations(
+        file, begin, std::min<uint64_t>(end, file_end),
+        std::bind_front(&StagingPipeline::reuse_generations, this, std::ref(file), page), completion);
+  };
+  const auto finish_page = [this, page](TimePoint now) {
+    apply_scan_result(now, page->begin, page->is_staged);
+    advance_pipeline();
+  };
+  scan_file(staging_->get_data_file(), staged_bytes_, [=, this](TimePoint now) {
+    File* output = staging_->get_existing_output();
+    output != nullptr&& std::ranges::count(page->is_staged, 0) > 0
+        ? scan_file(*output, staging_->get_existing_size(), finish_page)
+        : finish_page(now);
+  });
 }
 
-Result<bool> StagingPipeline::reuse_generation(GenerationIndex index, ByteSpan expected_hash,
-                                               Bytes& buffer) const {
-  const auto has_expected_hash = [&] { return std::ranges::equal(compute_sha256(buffer), expected_hash); };
+Result<> StagingPipeline::reuse_generations(File& file, const std::shared_ptr<ScannedPage>& page,
+                                            GenerationIndex begin, GenerationIndex end) {
   File& data_file = staging_->get_data_file();
-  const Result<> result = read_generation(data_file, index, buffer);
-  if (!result && result.error().file_cause != FileErrorCause::kDamagedData)
-    return tl::unexpected(result.error());
-  // A write that covers only a part of an unreadable block would fail.
-  if (!result) std::ignore = data_file.erase_range(get_offset(index), kGenerationBytes);
-  if (result && has_expected_hash()) return true;
-  File* output = staging_->get_existing_output();
-  if (output == nullptr || !read_generation(*output, index, buffer) || !has_expected_hash()) return false;
-  return data_file.write_at(get_offset(index), buffer).map([] { return true; });
+  const bool is_copy = &file != &data_file;
+  Bytes buffer;
+  for (GenerationIndex index = begin; index < end; ++index) {
+    const size_t slot = index - page->begin;
+    if (page->is_staged[slot] != 0) continue;
+    if (const Result<> result = read_generation(file, index, buffer); !result) {
+      if (is_copy) continue;
+      if (result.error().file_cause != FileErrorCause::kDamagedData) return result;
+      // A write that covers only a part of an unreadable block would fail.
+      std::ignore = data_file.erase_range(get_offset(index), kGenerationBytes);
+      continue;
+    }
+    if (!std::ranges::equal(compute_sha256(buffer),
+                            ByteSpan(page->hashes).subspan(slot * kDigestBytes, kDigestBytes)))
+      continue;
+    if (is_copy) RANKCAST_RETURN_IF_ERROR(data_file.write_at(get_offset(index), buffer));
+    readback_.record_generation(index, buffer);
+    page->is_staged[slot] = 1;
+  }
+  return {};
 }
 
 void StagingPipeline::apply_scan_result(TimePoint now, GenerationIndex begin, const ScanResult& result) {
   std::erase_if(scanned_pages_, [begin](const auto& page) { return page.second == begin; });
   GenerationIndex gap_begin = begin;
   for (GenerationIndex index = begin; index < begin + result.size(); ++index) {
-    if (result[index - begin]) {
+    if (result[index - begin] != 0) {
       count_staged_generation(index);
       gap_begin = index + 1;
       listener_->handle_output_progress(now, layout_.get_generation_size(index));
@@ -183,7 +199,7 @@ void StagingPipeline::start_writeback() {
     }
     return Result<>();
   };
-  run_task(DiskQueue::kHash, write_extents, [](TimePoint /*now*/) {});
+  run_task(DiskQueue::kDevice, write_extents, [](TimePoint /*now*/) {});
 }
 
 Result<> StagingPipeline::read_generation(File& file, GenerationIndex index, Bytes& buffer) const {

@@ -1,8 +1,7 @@
 // The step of a file output that fills the staging file with one content.
 //
-// Three executor queues work at once: one writes generations, one starts their writeback, and one compares
-// the bytes that the file or the output already had with the signed hashes. All three then read the file
-// back.
+// Generations are written while the ReadQueue compares the bytes that the file or the output already had with
+// the signed hashes. The file is then read back.
 #pragma once
 
 #include <map>
@@ -27,8 +26,15 @@ class StagingPipeline {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  /// Whether each generation is staged.
-  using ScanResult = std::vector<bool>;
+  /// Whether each generation is staged. Concurrent tasks set different elements.
+  using ScanResult = std::vector<uint8_t>;
+
+  /// The generations whose hashes are in one page.
+  struct ScannedPage {
+    GenerationIndex begin = 0;
+    Bytes hashes;
+    ScanResult is_staged;
+  };
 
   /// Advances the pipeline after `completion`.
   void run_task(DiskQueue queue, DiskTasks::Work work, DiskTasks::Completion completion);
@@ -41,8 +47,9 @@ class StagingPipeline {
   /// Compares the staged generations from `begin` with the concatenated `hashes`.
   void scan_generations(GenerationIndex begin, ByteSpan hashes);
 
-  /// Returns whether the generation is staged, if necessary as a copy from the existing output.
-  Result<bool> reuse_generation(GenerationIndex index, ByteSpan expected_hash, Bytes& buffer) const;
+  /// Stages the generations [begin, end) that `file` has. That is the data file or the existing output.
+  Result<> reuse_generations(File& file, const std::shared_ptr<ScannedPage>& page, GenerationIndex begin,
+                             GenerationIndex end);
   void apply_scan_result(TimePoint now, GenerationIndex begin, const ScanResult& result);
   void request_missing_generations();
 
@@ -64,6 +71,7 @@ class StagingPipeline {
   std::vector<GenerationIndex> writeback_queue_;
   std::map<GenerationIndex, GenerationIndex> missing_ranges_;  ///< Begin to end. Not requested yet.
   std::map<GenerationIndex, GenerationIndex> scanned_pages_;   ///< Page index to its first generation.
+  uint64_t staged_bytes_ = 0;  ///< The size of the data file before the first write.
   GenerationIndex scan_begin_ = 0;
   GenerationIndex scan_end_ = 0;
   GenerationIndex unstaged_count_;

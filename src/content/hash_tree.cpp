@@ -1,6 +1,7 @@
 #include "content/hash_tree.hpp"
 
 #include "base/serialization.hpp"
+#include "base/sha256_batch.hpp"
 
 namespace rankcast {
 
@@ -23,12 +24,10 @@ HashTree build_hash_tree(std::span<const Digest> generation_hashes) {
 }
 
 std::vector<Digest> compute_generation_hashes(ByteSpan content) {
-  std::vector<Digest> hashes;
-  for (size_t offset = 0; offset < content.size(); offset += kGenerationBytes) {
-    hashes.push_back(
-        compute_sha256(content.subspan(offset, std::min(kGenerationBytes, content.size() - offset))));
-  }
-  return hashes;
+  std::vector<ByteSpan> generations;
+  for (size_t offset = 0; offset < content.size(); offset += kGenerationBytes)
+    generations.push_back(content.subspan(offset, std::min(kGenerationBytes, content.size() - offset)));
+  return compute_sha256_batch(generations);
 }
 
 }  // namespace rankcast

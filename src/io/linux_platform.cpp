@@ -5,6 +5,7 @@
 #include <netdb.h>
 #include <pthread.h>
 
+#include "io/cgroups.hpp"
 #include "io/event_loop.hpp"
 #include "io/native_lookup.hpp"
 #include "io/network_interfaces.hpp"
@@ -39,6 +40,8 @@ class LinuxPlatform final : public StandardPlatform {
       function();
     });
   }
+
+  size_t get_core_count() override { return count_usable_cpus(); }
 
   uint64_t get_process_id() override { return ::getpid(); }
 

@@ -2,7 +2,10 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -30,6 +33,9 @@ using Path = std::filesystem::path;
 /// dirty pages of other programs.
 constexpr size_t kMaxIndividualSyncCount = 256;
 
+/// Linux truncates a longer POSIX_FADV_WILLNEED to the read-ahead size of the device, whose default this is.
+constexpr uint64_t kLoadedBlockBytes = uint64_t{128} << 10;
+
 /// FAT rounds a modification time to 2 s, in either direction.
 constexpr time_t kBackdatedSeconds = 4;
 
@@ -55,19 +61,18 @@ bool is_known_file_system(int descriptor) {
          std::ranges::count(kKnownFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0;
 }
 
-/// FUSE caches each spelling of a name separately, and keeps its pages after a write through another one.
-void evict_fuse_pages(int descriptor) {
+bool is_fuse_file(int descriptor) {
   // A driver can scan its allocation table for each fstatfs().
   thread_local std::optional<dev_t> last_device;
   thread_local bool is_fuse = false;
   struct stat status = {};
-  if (::fstat(descriptor, &status) != 0) return;
+  if (::fstat(descriptor, &status) != 0) return false;
   if (last_device != status.st_dev) {
     struct statfs volume = {};
     is_fuse = ::fstatfs(descriptor, &volume) == 0 && volume.f_type == FUSE_SUPER_MAGIC;
     last_device = status.st_dev;
   }
-  if (is_fuse) posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  return is_fuse;
 }
 
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
@@ -198,6 +203,24 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
+  void load_range(uint64_t offset, uint64_t size_bytes) override {
+    // The next open() of a FUSE file drops its pages.
+    if (is_fuse_file(descriptor_.get())) return;
+    for (const uint64_t end = offset + size_bytes; offset < end; offset += kLoadedBlockBytes) {
+      posix_fadvise(descriptor_.get(), static_cast<off_t>(offset),
+                    static_cast<off_t>(std::min(kLoadedBlockBytes, end - offset)), POSIX_FADV_WILLNEED);
+    }
+  }
+
+  std::optional<uint64_t> find_device_offset() override {
+    alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
+    auto* map = reinterpret_cast<fiemap*>(buffer.data());
+    map->fm_length = FIEMAP_MAX_OFFSET;
+    map->fm_extent_count = 1;
+    if (::ioctl(descriptor_.get(), FS_IOC_FIEMAP, map) != 0) return std::nullopt;
+    return map->fm_extents[0].fe_physical;  // 0 for a file without allocated blocks.
+  }
+
   void backdate_modification_time() override {
     timespec time{};
     ::clock_gettime(CLOCK_REALTIME, &time);
@@ -270,7 +293,9 @@ Result<std::shared_ptr<File>> open_posix_file(const PathPinner& pinner, const Pa
     return static_cast<int>(TEMP_FAILURE_RETRY(::open(pinned_path, flags, permissions)));
   }));
   if (!descriptor.is_valid()) return make_file_error("open", path);
-  if (mode == OpenMode::kRead) evict_fuse_pages(descriptor.get());
+  // FUSE caches each spelling of a name separately, and keeps its pages after a write through another one.
+  if (mode == OpenMode::kRead && is_fuse_file(descriptor.get()))
+    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
   auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
   if (mode == OpenMode::kReadUncached) file->bypass_page_cache();
   return file;

@@ -146,6 +146,7 @@ Options convert_options(const rankcast_options* given_options) {
               &TrustedKey::name_prefix);
   assign_list(options.path_labels, "path_labels", converted.paths, &Path::label);
   converted.keeps_later_version = options.keeps_later_version;
+  converted.trusts_unchanged_files = options.trusts_unchanged_files;
   if (options.max_memory_bytes != 0) converted.max_memory_bytes = options.max_memory_bytes;
   if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
   if (options.window_limit_bytes != 0) converted.window_limit_bytes = options.window_limit_bytes;

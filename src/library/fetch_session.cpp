@@ -131,6 +131,7 @@ Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& opt
                           .requested_name = requested_name,
                           .displaced_paths = &displaced_paths_,
                           .defers_commit = options.mode == Mode::kStage,
+                          .trusts_unchanged_files = options.trusts_unchanged_files,
                           .later_version_name = options.keeps_later_version ? &later_version_name_ : nullptr,
                           .channel_directories = list_channel_directories(file_system_, options),
                           .get_confirmed_record = [this] {

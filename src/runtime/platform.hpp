@@ -44,6 +44,9 @@ class Platform {
   /// `name` is a literal of at most 15 characters. The stack needs 256 KiB.
   virtual std::unique_ptr<Thread> start_thread(const char* name, std::function<void()> function) = 0;
 
+  /// Returns how many threads of this process can run at the same time.
+  virtual size_t get_core_count() { return 1; }
+
   /// Must differ in a child of fork(), which has none of its parent's threads.
   virtual uint64_t get_process_id() { return 0; }
 

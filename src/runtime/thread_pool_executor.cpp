@@ -74,6 +74,8 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
       });
 }
 
+size_t ThreadPoolExecutor::get_core_count() const { return get_platform().get_core_count(); }
+
 void ThreadPoolExecutor::stop_threads() {
   *is_stopped_ = true;
   workers_.clear();

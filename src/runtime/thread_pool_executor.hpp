@@ -18,6 +18,7 @@ class ThreadPoolExecutor final : public Executor {
 
   void submit_task(size_t queue_index, std::function<void()> work,
                    std::function<void(TimePoint)> completion) override;
+  [[nodiscard]] size_t get_core_count() const override;
 
   /// Waits for the running tasks, and discards all other tasks and completions. Call it from the loop's
   /// thread, or after NodeLoop::run_node() has returned, and before the node is destroyed.

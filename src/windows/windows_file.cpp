@@ -8,6 +8,7 @@ namespace rankcast {
 namespace {
 
 constexpr size_t kMaxTransferBytes = size_t{16} << 20;
+constexpr size_t kLoadedBlockBytes = size_t{256} << 10;
 constexpr uint64_t kMaxAllocatedGapBytes = uint64_t{16} << 20;
 
 /// A lock blocks reads and writes of its range, so it is beyond any data.
@@ -45,6 +46,14 @@ class WindowsFile final : public File {
       total_bytes += size_bytes;
     }
     return total_bytes;
+  }
+
+  /// Windows has such a hint only for mapped files.
+  void load_range(uint64_t offset, uint64_t size_bytes) override {
+    Bytes buffer(std::min<uint64_t>(size_bytes, kLoadedBlockBytes));
+    for (const uint64_t end = offset + size_bytes; offset < end; offset += buffer.size()) {
+      if (read_at(offset, buffer) != buffer.size()) return;
+    }
   }
 
   Result<> write_at(uint64_t offset, ByteSpan source) override {

@@ -44,6 +44,8 @@ class WindowsPlatform final : public StandardPlatform {
     return seed;
   }
 
+  size_t get_core_count() override { return ::GetActiveProcessorCount(ALL_PROCESSOR_GROUPS); }
+
   FileSystem& get_file_system() override { return *file_system_; }
 
   Result<std::filesystem::path> resolve_path(const std::filesystem::path& path) override {

@@ -143,10 +143,10 @@ TEST_F(DurabilityTest, WriteBeforeTheRenameOfTheRootFailsTheFetch) {
 TEST_F(DurabilityTest, TransientErrorOfTheScanIsNoDifference) {
   expect_installation(old_version, old_tree);
   for (const char* path : {"/games/output/kept", "/games/output/old/map"}) {
-    // The first call is the lookup.
+    // The earlier calls are the lookup, the search for the device offset, and the read-ahead.
     file_system.hook = [path, call_count = 0](const FilePath& source,
                                               const FilePath& /*destination*/) mutable {
-      return source == path && ++call_count == 2 ? make_fault(FileErrorCause::kTransient) : Result<>();
+      return source == path && ++call_count == 4 ? make_fault(FileErrorCause::kTransient) : Result<>();
     };
     EXPECT_FALSE(fetch_version(new_version));
     EXPECT_EQ(read_snapshot(disk), old_tree);

@@ -72,7 +72,7 @@ void RandomExecutor::submit_task(size_t queue_index, std::function<void()> work,
                                  std::function<void(TimePoint)> completion) {
   queues_[queue_index].emplace_back([this, work = std::move(work), completion = std::move(completion)] {
     work();
-    queues_[kCompletionQueue].emplace_back([completion] { completion({}); });
+    queues_[kCompletionQueue].emplace_back([this, completion] { completion(now_ += kStepTime); });
   });
 }
 

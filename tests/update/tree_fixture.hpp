@@ -47,8 +47,12 @@ class RandomExecutor final : public Executor {
  private:
   static constexpr size_t kCompletionQueue = 100;
 
+  /// Even the fetch of a small tree thus has periodic syncs.
+  static constexpr Duration kStepTime = 400ms;
+
   std::map<size_t, std::deque<std::function<void()>>> queues_;
   Random random_{1};
+  TimePoint now_;
 };
 
 struct ContentStore : std::map<ContentId, Bytes> {

@@ -2,6 +2,7 @@
 
 #include "update/commit/directory_commit.hpp"
 #include "update/plan/change_planner.hpp"
+#include "update/state/file_stamps.hpp"
 
 namespace rankcast {
 namespace {
@@ -20,6 +21,16 @@ Result<bool> adopt_new_output(const StateDirectory& state, const TreeIndex& inde
   return plan_occupied_paths(file_system, index, plan).map([] { return true; });
 }
 
+void record_file_stamps(const StateDirectory& state, const FileTable& files, const CommitPlan& plan) {
+  std::vector<FileStamp> stamps;
+  for (const TreeEntry& entry : files.get_entries()) {
+    const std::optional<FileTimes>& times = plan.entries[files.get_entry_index(entry)].verified_times;
+    if (is_file_type(entry.type) && times && !plan.is_uninstall)
+      stamps.push_back(compute_file_stamp(files, entry, times->modification_time_ns));
+  }
+  write_file_stamps(state, plan.provenance, stamps);
+}
+
 }  // namespace
 
 Result<> commit_version(const StateDirectory& state, StagingLocations& locations, const TreeIndex& index,
@@ -29,8 +40,11 @@ Result<> commit_version(const StateDirectory& state, StagingLocations& locations
   const auto visible =
       apply_component_overlay(state, locations, index, *has_new_output ? PlanAge::kStaged : age, plan);
   RANKCAST_RETURN_IF_ERROR(visible);
-  DirectoryCommit commit(state, locations, *visible ? **visible : index, plan);
-  return age == PlanAge::kStaged ? commit.commit_staged_plan() : commit.commit_plan();
+  const TreeIndex& committed_index = *visible ? **visible : index;
+  DirectoryCommit commit(state, locations, committed_index, plan);
+  return (age == PlanAge::kStaged ? commit.commit_staged_plan() : commit.commit_plan()).map([&] {
+    record_file_stamps(state, committed_index.files, plan);
+  });
 }
 
 }  // namespace rankcast

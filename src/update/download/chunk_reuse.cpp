@@ -130,11 +130,11 @@ void reuse_chunks(DiskTasks& tasks, RemoteTree& remote, const ChunkQuery& query,
     return;
   }
   remote.fetch_chunks(search->get_missing_ranges(), std::bind_front(&ChunkSearch::add_page, search),
-                      [=, &tasks, ranges = std::move(ranges)](TimePoint /*now*/) {
+                      [=, &tasks, local = query.local, ranges = std::move(ranges)](TimePoint /*now*/) {
                         search->finish_pages();
-                        process_ranges(
-                            tasks, ranges, std::bind_front(&ChunkSearch::search_ranges, search),
-                            [=](TimePoint /*now*/) { handle_remainder(search->take_remainder()); });
+                        read_ranges(tasks, ranges, std::bind_front(&LocalTree::open_file, local),
+                                    std::bind_front(&ChunkSearch::search_ranges, search),
+                                    [=](TimePoint /*now*/) { handle_remainder(search->take_remainder()); });
                       });
 }
 

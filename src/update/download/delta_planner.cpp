@@ -167,7 +167,7 @@ void DeltaPlanner::try_route(const RollbackRoute& route) {
     local_pieces_.add_tree(*added_files_);
     evaluate_inputs(inputs);
   };
-  added_files_.emplace(local_->copy_with_index(added_paths_))
+  added_files_.emplace(local_->get_file_system(), local_->get_root(), added_paths_)
       .scan_entries(*tasks_, {}, [=, this](TimePoint /*now*/) { run_in_background(evaluate, completion_); });
 }
 

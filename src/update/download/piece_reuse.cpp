@@ -10,7 +10,8 @@ PieceReuse::PieceReuse(DiskTasks& tasks, RemoteTree& remote, const LocalTree& lo
       context_{&remote.get_index().files, &planner_.get_local_pieces(), &staged, &spool_} {
   planner_.plan_deltas([this, &tasks, completion] {
     const DiskTasks::Completion finish_part = join_completions(2, completion);
-    process_ranges(tasks, list_copied_pieces(), std::bind_front(&PieceReuse::copy_pieces, this), finish_part);
+    read_ranges(tasks, list_copied_pieces(), std::bind_front(&LocalPieces::open_file, context_.local),
+                std::bind_front(&PieceReuse::copy_pieces, this), finish_part);
     uses_spool_ = !list_spooled_pieces(planner_.get_schedule()).empty();
     uses_spool_ ? adopt_spool(tasks, finish_part) : apply_round(0, finish_part);
   });
@@ -31,25 +32,25 @@ std::vector<LocalRange> PieceReuse::list_copied_pieces() const {
   const FileTable& files = *context_.files;
   std::vector<LocalRange> pieces;
   for (PieceIndex index = 0; index < files.get_piece_count(); ++index) {
-    if (!context_.staged->is_missing(index) ||
-        context_.local->find_hash(files.get_piece_hashes()[index]) == nullptr)
-      continue;
-    const TreeEntry& entry = files.get_piece_entry(index);
-    pieces.push_back({files.get_entry_index(entry),
-                      get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index)});
+    const LocalPieces::Location* source = context_.local->find_hash(files.get_piece_hashes()[index]);
+    if (context_.staged->is_missing(index) && source != nullptr)
+      pieces.push_back({source->file_index, {source->get_offset(), files.get_piece_range(index).size_bytes}});
   }
+  const auto get_position = [](const LocalRange& piece) {
+    return std::pair(piece.path_index, piece.range.offset);
+  };
+  std::ranges::sort(pieces, {}, get_position);
+  // One copy supplies all equal pieces.
+  pieces.erase(std::ranges::unique(pieces, {}, get_position).begin(), pieces.end());
   return pieces;
 }
 
 Result<> PieceReuse::copy_pieces(std::span<const LocalRange> pieces) const {
   LocalPieces::Reader reader(*context_.local);
   Bytes bytes;
-  for (const auto& [entry_index, range] : pieces) {
-    const PieceIndex index =
-        context_.files->get_entries()[entry_index].first_piece_index + (range.offset / kPieceBytes);
-    if (!context_.staged->is_missing(index)) continue;  // An equal piece has supplied it.
+  for (const auto& [file_index, range] : pieces) {
     bytes.resize(range.size_bytes);
-    if (reader.read_piece(*context_.local->find_hash(context_.files->get_piece_hashes()[index]), 0, bytes))
+    if (reader.read_file(file_index, range.offset, bytes))
       RANKCAST_RETURN_IF_ERROR(context_.spool->yield_space(
           context_.staged->store_pieces(std::array{ByteSpan(bytes)}, DataOrigin::kDisk)));
   }

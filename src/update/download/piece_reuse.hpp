@@ -17,7 +17,8 @@ class PieceReuse {
   [[nodiscard]] bool uses_spool() const { return uses_spool_; }
 
  private:
-  /// Returns the missing pieces that the output has elsewhere, by their positions in the version.
+  /// Returns the local pieces that equal missing ones. Each path index is a
+  /// LocalPieces::Location::file_index.
   [[nodiscard]] std::vector<LocalRange> list_copied_pieces() const;
   [[nodiscard]] Result<> copy_pieces(std::span<const LocalRange> pieces) const;
   void adopt_spool(DiskTasks& tasks, const DiskTasks::Completion& completion);

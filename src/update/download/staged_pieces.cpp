@@ -56,21 +56,23 @@ Result<std::shared_ptr<File>> StagedPieces::write_part(PieceIndex index, uint64_
   return file;
 }
 
-// Any piece can be the last write of its file. Short pieces are left to the next sync, which writes many
-// files in one pass.
+// Any piece can be the last write of its file.
 void StagedPieces::finish_piece(File& file, PieceIndex index) {
   file.backdate_modification_time();
-  if (const ByteRange range = files_->get_piece_range(index); range.size_bytes == kPieceBytes) {
-    file.start_writeback(range.offset - files_->get_piece_entry(index).range.offset, kPieceBytes);
-  }
-  const std::scoped_lock lock(written_entries_mutex_);
-  written_entries_.insert(&files_->get_piece_entry(index));
+  const std::scoped_lock lock(written_pieces_mutex_);
+  written_pieces_.push_back(index);
+  if (files_->get_piece_range(index).size_bytes == kPieceBytes) ++written_piece_count_;
 }
 
-std::vector<const TreeEntry*> StagedPieces::take_written_entries() {
-  const std::scoped_lock lock(written_entries_mutex_);
-  const std::set<const TreeEntry*> entries = std::exchange(written_entries_, {});
-  return {entries.begin(), entries.end()};
+std::vector<PieceIndex> StagedPieces::take_written_pieces() {
+  std::vector<PieceIndex> indexes;
+  {
+    const std::scoped_lock lock(written_pieces_mutex_);
+    indexes.swap(written_pieces_);
+    written_piece_count_ = 0;
+  }
+  std::ranges::sort(indexes);
+  return indexes;
 }
 
 Result<> StagedPieces::store_pieces(std::span<const ByteSpan> pieces, DataOrigin origin) {
@@ -124,17 +126,6 @@ Result<> StagedPieces::store_part(PieceIndex index, uint64_t stream_offset, Byte
   states_[index].checksum = compute_crc32c(*piece, 0);
   finish_piece(**file, index);
   return {};
-}
-
-std::vector<LocalRange> StagedPieces::list_staged_pieces() const {
-  std::vector<LocalRange> pieces;
-  for (PieceIndex index = 0; index < states_.size(); ++index) {
-    if (!states_[index].is_staged) continue;
-    const TreeEntry& entry = files_->get_piece_entry(index);
-    pieces.push_back({files_->get_entry_index(entry),
-                      get_file_piece_range(entry.range.size_bytes, index - entry.first_piece_index)});
-  }
-  return pieces;
 }
 
 Result<> StagedPieces::verify_pieces(std::span<const LocalRange> pieces) const {

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <set>
 
 #include "client/fetch_output.hpp"
 #include "tree/entry_reader.hpp"
@@ -21,6 +20,11 @@ class StagedPieces {
   /// Counts a piece that the output has at its position. Its file may still have to be staged.
   void count_installed_piece(PieceIndex index);
 
+  /// Like count_installed_piece(), after add_file(). It ignores a piece that is counted when it is stored.
+  void count_kept_piece(PieceIndex index) {
+    if (!states_[index].is_staged) count_installed_piece(index);
+  }
+
   /// Marks all pieces of the file as missing.
   void add_file(const TreeEntry& entry);
 
@@ -34,11 +38,9 @@ class StagedPieces {
   /// Fails if a piece is then complete and does not match its hash.
   Result<> store_range(DataOrigin origin, uint64_t stream_offset, ByteSpan bytes);
 
-  /// Returns the files that have got a complete piece since the previous call. It is thread-safe.
-  std::vector<const TreeEntry*> take_written_entries();
-
-  /// Returns the pieces of the files that add_file() has added.
-  [[nodiscard]] std::vector<LocalRange> list_staged_pieces() const;
+  /// Returns the sorted pieces that have been written completely since the previous call. It is thread-safe.
+  std::vector<PieceIndex> take_written_pieces();
+  [[nodiscard]] size_t get_written_piece_count() const { return written_piece_count_; }
 
   /// Reads complete pieces back, and fails unless they still have the bytes that matched their hashes.
   [[nodiscard]] Result<> verify_pieces(std::span<const LocalRange> pieces) const;
@@ -73,8 +75,9 @@ class StagedPieces {
   std::vector<PieceIndex> pieces_by_hash_;
   std::atomic<uint64_t> disk_bytes_ = 0;
   std::atomic<uint64_t> network_bytes_ = 0;
-  std::mutex written_entries_mutex_;
-  std::set<const TreeEntry*> written_entries_;
+  std::mutex written_pieces_mutex_;
+  std::vector<PieceIndex> written_pieces_;
+  std::atomic<size_t> written_piece_count_ = 0;  ///< Of those with kPieceBytes in `written_pieces_`.
 };
 
 }  // namespace rankcast

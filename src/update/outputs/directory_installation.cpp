@@ -58,6 +58,11 @@ class DirectoryInstallation final : public Installation {
     return root;
   }
 
+  std::vector<FileStamp> read_stamps() override {
+    return plan_.has_mixed_versions ? std::vector<FileStamp>()
+                                    : read_file_stamps(*file_system_, output_path_);
+  }
+
   [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {
     return provenance_.statement && !provenance_.statement->predecessors.empty() &&
            installed_.replaced.empty() && !plan_.has_mixed_versions && has_unrecorded_files(local);
@@ -111,53 +116,31 @@ class DirectoryInstallation final : public Installation {
     return state_->get_path() / kSpoolFileName;
   }
 
-  Result<> sync_partial_files(std::span<const TreeEntry* const> entries) override {
-    std::vector<const TreeEntry*> files(entries.begin(), entries.end());
+  Result<bool> sync_partial_files(const EntryList& entries, const EntryList& complete_entries) override {
+    const bool has_times = record_staged_times(complete_entries).has_value();
+    EntryList files = entries;
     // seal_staged_files() reports a removed file.
     std::erase_if(files, [this](const TreeEntry* entry) {
       return !file_system_->get_link_status(get_staged_path(*entry)).value_or(FileStatus());
     });
+    const Result<> result = sync_files(files);
     // The download continues, because the next fetch then needs only the pieces that the disk lacks.
-    if (Result<> result = sync_files(files);
-        !result && result.error().file_cause != FileErrorCause::kTransient)
-      partial_sync_result_ = std::move(result);
-    return {};
+    if (!result && result.error().file_cause != FileErrorCause::kTransient) partial_sync_result_ = result;
+    return has_times && result && evict_staged_pages(complete_entries);
   }
 
-  Result<> seal_staged_files() override {
+  Result<> seal_staged_files(const EntryList& entries) override {
     for (const TreeEntry& entry : index_->files.get_entries()) {
       if (entry.type == EntryType::kLink && is_staged(entry))
         RANKCAST_RETURN_IF_ERROR(
             confined_file_system_->create_link(get_staged_path(entry), entry.link_target));
     }
-    for (const TreeEntry* entry : list_staged_files()) {
-      EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(*entry)];
-      const std::filesystem::path path = get_staged_path(*entry);
-      auto status = file_system_->get_link_status(path);
-      if (status && *status && !entry_plan.has_fixed_mode && get_entry_type(**status) != entry->type) {
-        RANKCAST_RETURN_IF_ERROR(open_staged_file(*entry).and_then(
-            [&](const auto& file) { return file->set_executable(entry->type == EntryType::kExecutable); }));
-        status = file_system_->get_link_status(path);
-      }
-      RANKCAST_RETURN_IF_ERROR(status);
-      if (!*status)
-        return make_error(ErrorCode::kIo, "the staged copy of {} has been removed", entry->get_path());
-      entry_plan.verified_times =
-          get_stable_times(*file_system_, **status, TimeComparison::kModificationTime);
-    }
-    return {};
-  }
-
-  Result<> sync_staged_files() override {
-    const std::vector<const TreeEntry*> files = list_staged_files();
-    if (Result<> result = sync_files(files); !result) {
+    RANKCAST_RETURN_IF_ERROR(record_staged_times(entries));
+    if (Result<> result = sync_files(entries); !result) {
       has_failed_sync_ = result.error().file_cause != FileErrorCause::kTransient;
       return result;
     }
-    // No descriptor has been open since the first write, so another process can have received a write error.
-    for (const TreeEntry* entry : files)
-      RANKCAST_RETURN_IF_ERROR(
-          open_staged_file(*entry).map([](const auto& file) { file->evict_cached_pages(); }));
+    RANKCAST_RETURN_IF_ERROR(evict_staged_pages(entries));
     return std::exchange(partial_sync_result_, {});
   }
 
@@ -427,6 +410,34 @@ class DirectoryInstallation final : public Installation {
         plan_.name);
   }
 
+  /// Also sets the executable bits, which changes the times.
+  Result<> record_staged_times(const EntryList& entries) {
+    for (const TreeEntry* entry : entries) {
+      EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(*entry)];
+      const std::filesystem::path path = get_staged_path(*entry);
+      auto status = file_system_->get_link_status(path);
+      if (status && *status && !entry_plan.has_fixed_mode && get_entry_type(**status) != entry->type) {
+        RANKCAST_RETURN_IF_ERROR(open_staged_file(*entry).and_then(
+            [&](const auto& file) { return file->set_executable(entry->type == EntryType::kExecutable); }));
+        status = file_system_->get_link_status(path);
+      }
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status)
+        return make_error(ErrorCode::kIo, "the staged copy of {} has been removed", entry->get_path());
+      entry_plan.verified_times =
+          get_stable_times(*file_system_, **status, TimeComparison::kModificationTime);
+    }
+    return {};
+  }
+
+  /// No descriptor has been open since the first write, so another process can have received a write error.
+  Result<> evict_staged_pages(const EntryList& entries) {
+    for (const TreeEntry* entry : entries)
+      RANKCAST_RETURN_IF_ERROR(
+          open_staged_file(*entry).map([](const auto& file) { file->evict_cached_pages(); }));
+    return {};
+  }
+
   Result<> sync_files(std::span<const TreeEntry* const> files) {
     const size_t location_count = plan_.staging_directories.size() + 1;
     return file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
@@ -450,14 +461,6 @@ class DirectoryInstallation final : public Installation {
   [[nodiscard]] std::filesystem::path get_staged_path(const TreeEntry& entry) const {
     const EntryPlan& entry_plan = plan_.entries[index_->files.get_entry_index(entry)];
     return locations_->get_staged_path(plan_, entry, entry_plan);
-  }
-
-  [[nodiscard]] std::vector<const TreeEntry*> list_staged_files() const {
-    std::vector<const TreeEntry*> entries;
-    for (const TreeEntry& entry : index_->files.get_entries()) {
-      if (is_file_type(entry.type) && is_staged(entry)) entries.push_back(&entry);
-    }
-    return entries;
   }
 
   FileSystem* file_system_;

@@ -43,16 +43,14 @@ class FileInstallation final : public Installation {
     return StateDirectory::find_path(*file_system_, output_path_) / kSpoolFileName;
   }
 
-  Result<> sync_partial_files(std::span<const TreeEntry* const> /*entries*/) override {
-    return staging_->sync_data();
+  Result<bool> sync_partial_files(const EntryList& /*entries*/,
+                                  const EntryList& /*complete_entries*/) override {
+    return staging_->sync_data().map([] { return false; });
   }
 
-  Result<> seal_staged_files() override {
+  Result<> seal_staged_files(const EntryList& /*entries*/) override {
     return staged_size_bytes_ ? staging_->seal_data_file(*staged_size_bytes_) : Result<>();
   }
-
-  /// seal_staged_files() has synced the file.
-  Result<> sync_staged_files() override { return {}; }
 
   Result<> commit_update(const LocalTree& local) override {
     return staged_size_bytes_ ? staging_->commit_output(*staged_size_bytes_, *local.get_index().file_hash)

@@ -8,6 +8,8 @@
 
 namespace rankcast {
 
+using EntryList = std::vector<const TreeEntry*>;
+
 class Installation {
  public:
   virtual ~Installation() = default;
@@ -17,6 +19,9 @@ class Installation {
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
+
+  /// Follows open_root(). See read_file_stamps().
+  virtual std::vector<FileStamp> read_stamps() { return {}; }
 
   /// Returns whether the scanned output can have an earlier version of the component that no record lists.
   [[nodiscard]] virtual bool may_have_unrecorded_version(const LocalTree& /*local*/) const { return false; }
@@ -34,15 +39,15 @@ class Installation {
   /// See DeltaSpool. The installation removes a file that an interrupted update has left there.
   [[nodiscard]] virtual std::filesystem::path get_spool_path() const = 0;
 
-  /// Makes the bytes that `entries` have so far durable. It may run while they are written.
-  virtual Result<> sync_partial_files(std::span<const TreeEntry* const> entries) = 0;
+  /// Makes the bytes that `entries` have so far durable, while others are written. Returns whether it has
+  /// also done the work of seal_staged_files() for `complete_entries`, a subset whose last write has
+  /// happened.
+  virtual Result<bool> sync_partial_files(const EntryList& entries, const EntryList& complete_entries) = 0;
 
-  /// Follows the last write. The caller then reads the staged bytes back, and the commit detects any later
-  /// write.
-  virtual Result<> seal_staged_files() = 0;
-
-  /// Afterwards, a read of a staged file shows any write that has not reached the disk.
-  virtual Result<> sync_staged_files() = 0;
+  /// Follows the last write, for all staged files that are not sealed yet. Afterwards they are durable, and a
+  /// read shows any write that has not reached the disk. The caller then reads them back, and the commit
+  /// detects any later write.
+  virtual Result<> seal_staged_files(const EntryList& entries) = 0;
 
   /// Durably replaces what differs in `local`.
   virtual Result<> commit_update(const LocalTree& local) = 0;

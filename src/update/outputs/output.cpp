@@ -80,7 +80,7 @@ class TreeInstaller final : public TreeOutput {
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
     } else if (file_hash) {
-      update_.emplace(*file_system_, tasks, tree, **file_, std::move(completion));
+      update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kIgnore, std::move(completion));
     } else {
       const auto start_update = [this, &tasks, &tree,
                                  completion = std::move(completion)](const Provenance& provenance) {
@@ -102,7 +102,8 @@ class TreeInstaller final : public TreeOutput {
         return;
       }
       directory_->set_provenance(provenance);
-      update_.emplace(*file_system_, tasks, tree, *directory_, completion);
+      update_.emplace(*file_system_, tasks, tree, *directory_,
+                      options_.trusts_unchanged_files ? StampUse::kTrust : StampUse::kDefer, completion);
     };
     const auto find_later_version = [=, this, &tree]() -> Result<> {
       if (options_.later_version_name == nullptr) return {};
@@ -125,7 +126,7 @@ class TreeInstaller final : public TreeOutput {
   }
 
   void handle_finished_task(TimePoint now) override {
-    if (update_) update_->start_periodic_sync(now);
+    if (update_) update_->advance_flush(now);
   }
 
   Result<> commit_tree() override {

@@ -15,6 +15,8 @@ struct OutputOptions {
 
   bool defers_commit = false;  ///< The fetch ends with verified staged data, for commit_staged_output().
 
+  bool trusts_unchanged_files = false;  ///< See StampUse::kTrust.
+
   /// If not null, a channel does not replace a later version that it has not installed. This then gets the
   /// name of that version, and the output stays unchanged.
   std::string* later_version_name = nullptr;

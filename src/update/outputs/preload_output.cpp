@@ -53,7 +53,7 @@ class PreloadOutput final : public FileOutput {
     }
     ++queued_write_count_;
     tasks_.run_task(
-        static_cast<DiskQueue>(key.index % kFileOutputQueueCount),
+        static_cast<DiskQueue>(key.index % kWorkerQueueCount),
         [=, this] { return store_->save_generation(key, generation->get_bytes()); },
         [this, deliver](TimePoint time) {
           --queued_write_count_;

@@ -7,19 +7,27 @@
 namespace rankcast {
 
 TreeUpdate::TreeUpdate(FileSystem& file_system, DiskTasks& tasks, RemoteTree& remote,
-                       Installation& installation, DiskTasks::Completion completion)
+                       Installation& installation, StampUse stamp_use, DiskTasks::Completion completion)
     : file_system_(&file_system),
       tasks_(&tasks),
       remote_(&remote),
       installation_(&installation),
-      completion_(std::move(completion)) {
-  tasks.run_task(
-      DiskQueue::kScanAndCommit,
-      [this] {
-        return installation_->open_root(remote_->get_pack().content->name, remote_->get_index())
-            .map([this](const auto& root) { local_.emplace(*file_system_, root, remote_->get_index()); });
-      },
-      continue_with(&TreeUpdate::scan_output));
+      completion_(std::move(completion)),
+      stamp_use_(stamp_use) {
+  open_output();
+}
+
+void TreeUpdate::open_output() {
+  const TreeIndex& index = remote_->get_index();
+  phase_ = OutputPhase::kScanning;
+  staged_.emplace(index.files, std::bind_front(&Installation::open_staged_file, installation_));
+  flusher_.emplace(*tasks_, index.files, *staged_, *installation_);
+  const auto open_root = [this, &index] {
+    return installation_->open_root(remote_->get_pack().content->name, index).map([&](const LocalRoot& root) {
+      local_.emplace(*file_system_, root, index).use_stamps(installation_->read_stamps(), stamp_use_);
+    });
+  };
+  tasks_->run_task(DiskQueue::kScanAndCommit, open_root, continue_with(&TreeUpdate::scan_output));
 }
 
 DiskTasks::Completion TreeUpdate::continue_with(void (TreeUpdate::*step)()) {
@@ -27,7 +35,7 @@ DiskTasks::Completion TreeUpdate::continue_with(void (TreeUpdate::*step)()) {
 }
 
 void TreeUpdate::scan_output() {
-  local_->scan_entries(*tasks_, std::bind_front(&StagedPieces::count_installed_piece, &staged_),
+  local_->scan_entries(*tasks_, std::bind_front(&StagedPieces::count_installed_piece, &*staged_),
                        continue_with(&TreeUpdate::adopt_unrecorded_version));
 }
 
@@ -53,61 +61,52 @@ void TreeUpdate::prepare_staging() {
     spool_path_ = installation_->get_spool_path();
     const std::vector<TreeEntry>& entries = remote_->get_index().files.get_entries();
     for (size_t index = 0; index < entries.size(); ++index) {
-      if (!local_->get_entry(index).has_same_content) staged_.add_file(entries[index]);
+      if (local_->get_entry(index).has_same_content || !is_file_type(entries[index].type)) continue;
+      staged_->add_file(entries[index]);
+      staged_entries_.push_back(&entries[index]);
     }
-    for (const auto& [path_index, range] : *staged_ranges) {
-      for (const ByteRange& piece : split_range(range, kPieceBytes))
-        resumable_pieces_.push_back({path_index, piece});
-    }
+    resumable_ranges_ = *staged_ranges;
     return {};
   };
   tasks_->run_task(DiskQueue::kScanAndCommit, prepare_files, continue_with(&TreeUpdate::scan_staging));
 }
 
 void TreeUpdate::scan_staging() {
-  const auto adopt_pieces = [this](std::span<const LocalRange> pieces) {
-    EntryReader reader = staged_.make_reader();
-    for (const auto& [path_index, range] : pieces) {
-      const TreeEntry& entry = remote_->get_index().get_path_entry(path_index);
-      if (const Result<ByteSpan> bytes = reader.read_range(entry, range)) {
-        staged_.adopt_piece(entry.first_piece_index + (range.offset / kPieceBytes), *bytes);
-      } else if (bytes.error().file_cause == FileErrorCause::kDamagedData) {
-        // A write that covers only a part of an unreadable block would fail.
-        if (const auto file = installation_->open_staged_file(entry))
-          std::ignore = (*file)->erase_range(range.offset, kPieceBytes);
-      }
-    }
-    return Result<>();
-  };
-  process_ranges(*tasks_, std::move(resumable_pieces_), adopt_pieces,
-                 continue_with(&TreeUpdate::reuse_local_pieces));
+  flusher_->adopt_staged_files(std::exchange(staged_entries_, {}), std::exchange(resumable_ranges_, {}),
+                               continue_with(&TreeUpdate::start_download));
+}
+
+void TreeUpdate::start_download() {
+  phase_ = OutputPhase::kDownloading;
+  finish_verification_ = join_completions(2, std::bind_front(&TreeUpdate::finish_update, this));
+  local_->verify_assumed_files(*tasks_, std::bind_front(&StagedPieces::count_kept_piece, &*staged_),
+                               finish_verification_);
+  reuse_local_pieces();
 }
 
 void TreeUpdate::reuse_local_pieces() {
-  phase_ = OutputPhase::kDownloading;
   const size_t unavailable_count = remote_->get_fetcher().get_unavailable_count();
   const auto finish_reuse = [this, unavailable_count](TimePoint /*now*/) {
     const bool has_lost_delta = remote_->get_fetcher().get_unavailable_count() > unavailable_count;
     const bool has_used_spool = piece_reuse_->uses_spool();
     piece_reuse_.reset();
-    if (has_lost_delta && !staged_.list_missing_ranges().empty()) {
+    if (has_lost_delta && !staged_->list_missing_ranges().empty()) {
       reuse_local_pieces();  // The next plan avoids the deltas that have turned out to be unpublished.
     } else if (has_used_spool) {
       const auto remove_spool = [this] {
         remove_spool_file(*file_system_, spool_path_);
         return Result<>();
       };
-      tasks_->run_task(DiskQueue::kScanAndCommit, remove_spool,
-                       continue_with(&TreeUpdate::finish_piece_reuse));
+      tasks_->run_task(DiskQueue::kDevice, remove_spool, continue_with(&TreeUpdate::finish_piece_reuse));
     } else {
       finish_piece_reuse();
     }
   };
-  piece_reuse_.emplace(*tasks_, *remote_, *local_, staged_, spool_path_, finish_reuse);
+  piece_reuse_.emplace(*tasks_, *remote_, *local_, *staged_, spool_path_, finish_reuse);
 }
 
 void TreeUpdate::finish_piece_reuse() {
-  if (staged_.list_missing_ranges().empty()) {
+  if (staged_->list_missing_ranges().empty()) {
     verify_staging();
   } else {
     remote_->fetch_layout(continue_with(&TreeUpdate::fetch_missing_pieces));
@@ -115,45 +114,38 @@ void TreeUpdate::finish_piece_reuse() {
 }
 
 void TreeUpdate::fetch_missing_pieces() {
-  const ChunkQuery query{&*local_, &staged_, staged_.list_missing_ranges(),
-                         std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kDisk)};
+  const ChunkQuery query{&*local_, &*staged_, staged_->list_missing_ranges(),
+                         std::bind_front(&StagedPieces::store_range, &*staged_, DataOrigin::kDisk)};
   reuse_chunks(*tasks_, *remote_, query, [this](std::span<const ByteRange> remainder) {
     remote_->fetch_stream(remainder,
-                          std::bind_front(&StagedPieces::store_range, &staged_, DataOrigin::kNetwork),
+                          std::bind_front(&StagedPieces::store_range, &*staged_, DataOrigin::kNetwork),
                           continue_with(&TreeUpdate::verify_staging));
   });
 }
 
 void TreeUpdate::verify_staging() {
   phase_ = OutputPhase::kVerifying;
-  const auto read_pieces = [this](TimePoint /*now*/) {
-    process_ranges(
-        *tasks_, staged_.list_staged_pieces(), std::bind_front(&StagedPieces::verify_pieces, &staged_),
-        remote_->is_plain_file() ? continue_with(&TreeUpdate::check_plain_file_hash) : completion_);
-  };
-  const auto seal_and_sync = [this] {
-    return installation_->seal_staged_files().and_then([this] { return installation_->sync_staged_files(); });
-  };
-  tasks_->run_task(DiskQueue::kScanAndCommit, seal_and_sync, read_pieces);
+  flusher_->finish_flush(finish_verification_);
 }
 
-// The queue of the sync is also that of the later steps, so they follow it.
-void TreeUpdate::start_periodic_sync(TimePoint now) {
+void TreeUpdate::finish_update(TimePoint now) {
+  if (local_->has_wrong_assumption()) {
+    // A file is damaged although it has its time. The new plan adopts what this one has staged.
+    stamp_use_ = StampUse::kIgnore;
+    open_output();
+  } else {
+    remote_->is_plain_file() ? check_plain_file_hash() : completion_(now);
+  }
+}
+
+void TreeUpdate::advance_flush(TimePoint now) {
   if (phase_ != OutputPhase::kDownloading) return;
-  if (!next_sync_time_) next_sync_time_ = now + kStagingSyncInterval;
-  if (now < *next_sync_time_) return;
-  next_sync_time_ = kNoDeadline;
-  const auto sync_files = [this, uses_spool = piece_reuse_ && piece_reuse_->uses_spool()] {
+  flusher_->advance_flush(now, [this, uses_spool = piece_reuse_ && piece_reuse_->uses_spool()] {
     // Its records have checksums, so a failure only costs a download.
-    if (uses_spool) {
-      if (const auto spool = file_system_->open_replacement_file(spool_path_, OpenMode::kReadWrite, {}))
-        std::ignore = (*spool)->sync_data();
-    }
-    const std::vector<const TreeEntry*> entries = staged_.take_written_entries();
-    return entries.empty() ? Result<>() : installation_->sync_partial_files(entries);
-  };
-  tasks_->run_task(DiskQueue::kScanAndCommit, sync_files,
-                   [this](TimePoint time) { next_sync_time_ = time + kStagingSyncInterval; });
+    if (!uses_spool) return;
+    if (const auto spool = file_system_->open_replacement_file(spool_path_, OpenMode::kReadWrite, {}))
+      std::ignore = (*spool)->sync_data();
+  });
 }
 
 // The piece hashes of a plain file come from a rollback delta, which its content ID does not cover.
@@ -171,7 +163,7 @@ void TreeUpdate::check_plain_file_hash() {
 }
 
 FetchProgress TreeUpdate::get_progress() const {
-  FetchProgress progress = staged_.get_progress();
+  FetchProgress progress = staged_->get_progress();
   progress.phase = phase_;
   if (const uint64_t disk_bytes = disk_bytes_; disk_bytes != kUnknownDiskBytes)
     progress.disk_bytes = disk_bytes;
@@ -179,7 +171,7 @@ FetchProgress TreeUpdate::get_progress() const {
 }
 
 Result<> TreeUpdate::commit_update() {
-  RANKCAST_ASSERT(staged_.list_missing_ranges().empty());
+  RANKCAST_ASSERT(staged_->list_missing_ranges().empty());
   return installation_->commit_update(*local_);
 }
 

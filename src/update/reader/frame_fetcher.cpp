@@ -17,7 +17,7 @@ constexpr size_t kMaxIdleSlotCount = 48;
 constexpr size_t kMaxIncompleteFrameCount = 8;
 
 /// Enough to keep the threads busy while the paused fetch resumes.
-constexpr size_t kMaxQueuedFrameCount = 4 * kFileOutputQueueCount;
+constexpr size_t kMaxQueuedFrameCount = 4 * kWorkerQueueCount;
 
 bool is_valid_request(const FrameRequest& request) {
   return request.range.size_bytes > 0 && request.range.size_bytes <= kMaxFrameBytes &&

@@ -77,7 +77,7 @@ class FrameFetcher {
   std::map<GenerationKey, Slot> slots_;
   std::set<ContentId> unavailable_contents_;
   std::list<GenerationKey> idle_keys_;  ///< Of the slots that only a later frame uses, the oldest first.
-  std::array<size_t, kFileOutputQueueCount> queued_frame_counts_{};
+  std::array<size_t, kWorkerQueueCount> queued_frame_counts_{};
 
   std::vector<FrameRequest> requests_;
   FrameHandler handle_frame_;

@@ -4,13 +4,24 @@ namespace rankcast {
 
 void LocalPieces::add_tree(const LocalTree& tree) {
   for (const LocalRange& piece : tree.list_pieces()) {
-    locations_.push_back(
-        {tree.get_piece_hash(piece),
-         static_cast<uint32_t>(trees_.size()),
-         {static_cast<uint32_t>(piece.path_index), static_cast<uint32_t>(piece.range.offset / kPieceBytes)}});
+    locations_.push_back({tree.get_piece_hash(piece), static_cast<uint32_t>(file_count_ + piece.path_index),
+                          static_cast<uint32_t>(piece.range.offset / kPieceBytes)});
   }
   std::ranges::sort(locations_, {}, &Location::hash);
   trees_.push_back(&tree);
+  file_count_ += tree.get_index().get_path_count();
+}
+
+std::pair<size_t, size_t> LocalPieces::split_file_index(size_t file_index) const {
+  size_t tree_index = 0;
+  for (; file_index >= trees_[tree_index]->get_index().get_path_count(); ++tree_index)
+    file_index -= trees_[tree_index]->get_index().get_path_count();
+  return {tree_index, file_index};
+}
+
+Result<std::shared_ptr<File>> LocalPieces::open_file(size_t file_index) const {
+  const auto [tree_index, path_index] = split_file_index(file_index);
+  return trees_[tree_index]->open_file(path_index);
 }
 
 const LocalPieces::Location* LocalPieces::find_hash(const ShortHash& hash) const {
@@ -33,12 +44,10 @@ LocalPieces::Reader::Reader(const LocalPieces& pieces) : pieces_(&pieces) {
   std::ranges::transform(pieces.trees_, std::back_inserter(readers_), &LocalTree::make_reader);
 }
 
-Result<> LocalPieces::Reader::read_piece(const Location& location, uint64_t offset,
-                                         MutableByteSpan destination) {
-  const TreeEntry& entry =
-      pieces_->trees_[location.tree_index]->get_index().get_path_entry(location.piece.path_index);
-  return readers_[location.tree_index].read_entry(
-      entry, (uint64_t{location.piece.piece_number} * kPieceBytes) + offset, destination);
+Result<> LocalPieces::Reader::read_file(size_t file_index, uint64_t offset, MutableByteSpan destination) {
+  const auto [tree_index, path_index] = pieces_->split_file_index(file_index);
+  return readers_[tree_index].read_entry(pieces_->trees_[tree_index]->get_index().get_path_entry(path_index),
+                                         offset, destination);
 }
 
 }  // namespace rankcast

@@ -36,13 +36,71 @@ void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTa
       entry.first_piece_index = piece_hashes_.size();
       piece_hashes_.resize(piece_hashes_.size() + count_pieces(entry.size_bytes));
     }
-    process_ranges(tasks, list_pieces(), std::bind_front(&LocalTree::hash_pieces, this, handle_match),
-                   [this, completion](TimePoint now) {
-                     compare_files();
-                     completion(now);
-                   });
+    assume_stamped_files(handle_match);
+    read_pieces(tasks, false, std::bind_front(&LocalTree::record_piece_hash, this, handle_match),
+                [this, completion](TimePoint now) {
+                  compare_files();
+                  completion(now);
+                });
   };
   process_ranges(tasks, std::move(paths), std::bind_front(&LocalTree::inspect_entries, this), hash_files);
+}
+
+void LocalTree::assume_stamped_files(const MatchHandler& handle_match) {
+  stamps_ = {};
+  const FileTable& files = index_->files;
+  const auto is_unknown = [&](const TreeEntry& entry) {
+    return entry.range.size_bytes > 0 && !entries_[files.get_entry_index(entry)].is_assumed;
+  };
+  // Without a download, nothing would overlap the verification.
+  const bool reads_all_files =
+      stamp_use_ == StampUse::kDefer && std::ranges::none_of(files.get_entries(), is_unknown);
+  for (const TreeEntry& entry : files.get_entries()) {
+    LocalEntry& local = entries_[files.get_entry_index(entry)];
+    if (reads_all_files) local.is_assumed = false;
+    if (!local.is_assumed) continue;
+    const std::span<const ShortHash> hashes = files.get_piece_hashes(entry);
+    std::ranges::copy(hashes, std::span(piece_hashes_).subspan(local.first_piece_index).begin());
+    for (size_t index = 0; stamp_use_ == StampUse::kTrust && index < hashes.size(); ++index)
+      handle_match(entry.first_piece_index + index);
+  }
+}
+
+void LocalTree::verify_assumed_files(DiskTasks& tasks, MatchHandler handle_match,
+                                     DiskTasks::Completion completion) {
+  const auto check_hash = [this, handle_match = std::move(handle_match)](const LocalRange& piece,
+                                                                         const ShortHash& hash) {
+    if (hash == get_piece_hash(piece)) {
+      handle_match(index_->get_path_entry(piece.path_index).first_piece_index +
+                   (piece.range.offset / kPieceBytes));
+    } else {
+      has_wrong_assumption_ = true;
+    }
+  };
+  read_pieces(tasks, true, check_hash, std::move(completion));
+}
+
+void LocalTree::read_pieces(DiskTasks& tasks, bool are_assumed, HashHandler handle_hash,
+                            DiskTasks::Completion completion) {
+  std::vector<LocalRange> pieces = list_pieces();
+  std::erase_if(pieces, [&](const LocalRange& piece) {
+    return entries_[piece.path_index].is_assumed != are_assumed ||
+           (are_assumed && stamp_use_ == StampUse::kTrust);
+  });
+  read_ranges(tasks, std::move(pieces), std::bind_front(&LocalTree::open_file, this),
+              std::bind_front(&LocalTree::hash_pieces, this, std::move(handle_hash)), std::move(completion),
+              are_assumed ? ReadPriority::kIdle : ReadPriority::kNormal);
+}
+
+bool LocalTree::has_stamp(size_t path_index) const {
+  const FileTable& files = index_->files;
+  if (stamp_use_ == StampUse::kIgnore || stamps_.empty() || path_index >= files.get_entries().size())
+    return false;
+  const TreeEntry& entry = files.get_entries()[path_index];
+  const LocalEntry& local = entries_[path_index];
+  return is_file_type(entry.type) && local.size_bytes == entry.range.size_bytes &&
+         std::ranges::binary_search(stamps_,
+                                    compute_file_stamp(files, entry, local.times.modification_time_ns));
 }
 
 Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
@@ -61,6 +119,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
       local.can_change_mode = (*status)->is_owned && (*status)->link_count <= 1;
+      local.is_assumed = has_stamp(path.path_index);
     } else if (local.type == entry.type) {
       local.has_same_content = entry.type == EntryType::kDirectory ||
                                file_system_->read_link(root_.path / entry.get_path()) == entry.link_target;
@@ -80,11 +139,11 @@ std::vector<LocalRange> LocalTree::list_pieces() const {
   return pieces;
 }
 
-Result<> LocalTree::hash_pieces(const MatchHandler& handle_match, std::span<const LocalRange> pieces) {
+Result<> LocalTree::hash_pieces(const HashHandler& handle_hash, std::span<const LocalRange> pieces) const {
   EntryReader reader = make_reader();
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kHashBatchBytes);
   while (!pieces.empty()) {
-    std::vector<const LocalRange*> read_pieces;
+    std::vector<const LocalRange*> hashed_pieces;
     std::vector<ByteSpan> messages;
     for (MutableByteSpan space(buffer.get(), kHashBatchBytes);
          !pieces.empty() && pieces.front().range.size_bytes <= space.size(); pieces = pieces.subspan(1)) {
@@ -98,21 +157,22 @@ Result<> LocalTree::hash_pieces(const MatchHandler& handle_match, std::span<cons
         if (!is_ignored && (cause == FileErrorCause::kTransient ||
                             (cause == FileErrorCause::kAccessDenied && requires_read_access_)))
           return result;
+        handle_hash(pieces.front(), {});
         continue;
       }
-      read_pieces.push_back(&pieces.front());
+      hashed_pieces.push_back(&pieces.front());
       messages.emplace_back(space.first(range.size_bytes));
       space = space.subspan(range.size_bytes);
     }
     const std::vector<Digest> digests = compute_sha256_batch(messages);
     for (size_t index = 0; index < digests.size(); ++index)
-      record_piece_hash(*read_pieces[index], shorten_digest(digests[index]), handle_match);
+      handle_hash(*hashed_pieces[index], shorten_digest(digests[index]));
   }
   return {};
 }
 
-void LocalTree::record_piece_hash(const LocalRange& piece, const ShortHash& hash,
-                                  const MatchHandler& handle_match) {
+void LocalTree::record_piece_hash(const MatchHandler& handle_match, const LocalRange& piece,
+                                  const ShortHash& hash) {
   piece_hashes_[get_piece_index(piece)] = hash;
   const TreeEntry& entry = index_->get_path_entry(piece.path_index);
   if (piece.path_index >= index_->files.get_entries().size() || piece.range.offset >= entry.range.size_bytes)
@@ -162,11 +222,9 @@ std::vector<VolumeSpace> LocalTree::compute_changed_space() const {
   return counter.get_volumes();
 }
 
-EntryReader LocalTree::make_reader() const {
-  return EntryReader([this](const TreeEntry& entry) {
-    return file_system_->open_file(index_->file_hash ? root_.path : root_.path / root_.get_local_path(entry),
-                                   OpenMode::kRead);
-  });
+Result<std::shared_ptr<File>> LocalTree::open_entry(const TreeEntry& entry) const {
+  return file_system_->open_file(index_->file_hash ? root_.path : root_.path / root_.get_local_path(entry),
+                                 OpenMode::kRead);
 }
 
 }  // namespace rankcast

@@ -6,6 +6,7 @@
 #include "update/scan/entry_content.hpp"
 #include "update/scan/range_jobs.hpp"
 #include "update/scan/volume_space.hpp"
+#include "update/state/file_stamps.hpp"
 #include "update/state/path_inspector.hpp"
 
 namespace rankcast {
@@ -15,6 +16,7 @@ struct LocalEntry {
   bool has_same_content = false;  ///< It equals the index's entry, except for the executable bit.
   bool can_change_mode = false;   ///< This process owns the file, and it has no other hard link.
   bool has_fixed_mode = false;    ///< See LocalTree::detect_fixed_modes().
+  bool is_assumed = false;        ///< The scan has not read the file; see LocalTree::use_stamps().
   PieceIndex first_piece_index = 0;
   uint64_t size_bytes = 0;  ///< 0 unless it is a file.
   FileTimes times;
@@ -23,6 +25,13 @@ struct LocalEntry {
   [[nodiscard]] std::optional<FileTimes> get_verified_times() const {
     return has_stable_times ? std::optional(times) : std::nullopt;
   }
+};
+
+/// What a scan does with a file that has the content of the index according to its FileStamp.
+enum class StampUse : uint8_t {
+  kIgnore,
+  kDefer,  ///< LocalTree::verify_assumed_files() reads it, unless every file has a stamp.
+  kTrust,  ///< It is never read.
 };
 
 class LocalTree {
@@ -41,6 +50,17 @@ class LocalTree {
   /// piece counts as damaged, unless the cause is transient.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
 
+  /// Precedes the scan. `stamps` is the result of read_file_stamps().
+  void use_stamps(std::vector<FileStamp> stamps, StampUse use) {
+    stamps_ = std::move(stamps);
+    stamp_use_ = use;
+  }
+
+  /// Reads the files that the scan has deferred, while the disk is otherwise idle, and reports their matching
+  /// pieces. has_wrong_assumption() is valid from `completion`.
+  void verify_assumed_files(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
+  [[nodiscard]] bool has_wrong_assumption() const { return has_wrong_assumption_; }
+
   /// Makes the scan fail for a file that this process may not read, which an update would replace.
   void require_read_access() { requires_read_access_ = true; }
 
@@ -53,11 +73,6 @@ class LocalTree {
 
   /// Makes an update write the entry again.
   void invalidate_entry(size_t path_index) { entries_[path_index].has_same_content = false; }
-
-  /// Returns an unscanned tree of the same output.
-  [[nodiscard]] LocalTree copy_with_index(const TreeIndex& index) const {
-    return {*file_system_, root_, index};
-  }
 
   [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
   [[nodiscard]] const LocalRoot& get_root() const { return root_; }
@@ -74,15 +89,29 @@ class LocalTree {
     const LocalEntry& entry = entries_[path_index];
     return std::span(piece_hashes_).subspan(entry.first_piece_index, count_pieces(entry.size_bytes));
   }
-  [[nodiscard]] EntryReader make_reader() const;
+  [[nodiscard]] Result<std::shared_ptr<File>> open_file(size_t path_index) const {
+    return open_entry(index_->get_path_entry(path_index));
+  }
+  [[nodiscard]] EntryReader make_reader() const {
+    return EntryReader(std::bind_front(&LocalTree::open_entry, this));
+  }
 
  private:
   [[nodiscard]] size_t get_piece_index(const LocalRange& piece) const {
     return entries_[piece.path_index].first_piece_index + (piece.range.offset / kPieceBytes);
   }
+  using HashHandler = std::function<void(const LocalRange& piece, const ShortHash& hash)>;
+
+  [[nodiscard]] Result<std::shared_ptr<File>> open_entry(const TreeEntry& entry) const;
   Result<> inspect_entries(std::span<const LocalRange> paths);
-  Result<> hash_pieces(const MatchHandler& handle_match, std::span<const LocalRange> pieces);
-  void record_piece_hash(const LocalRange& piece, const ShortHash& hash, const MatchHandler& handle_match);
+  [[nodiscard]] bool has_stamp(size_t path_index) const;
+  void assume_stamped_files(const MatchHandler& handle_match);
+  void read_pieces(DiskTasks& tasks, bool are_assumed, HashHandler handle_hash,
+                   DiskTasks::Completion completion);
+
+  /// The hash of an unreadable piece is zero.
+  Result<> hash_pieces(const HashHandler& handle_hash, std::span<const LocalRange> pieces) const;
+  void record_piece_hash(const MatchHandler& handle_match, const LocalRange& piece, const ShortHash& hash);
   void compare_files();
 
   FileSystem* file_system_;
@@ -90,6 +119,9 @@ class LocalTree {
   const TreeIndex* index_;
   std::vector<LocalEntry> entries_;
   std::vector<ShortHash> piece_hashes_;
+  std::vector<FileStamp> stamps_;
+  StampUse stamp_use_ = StampUse::kIgnore;
+  std::atomic<bool> has_wrong_assumption_ = false;
   bool requires_read_access_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/whole_files.hpp"
 #include "client/staging_area.hpp"
+#include "update/state/file_stamps.hpp"
 #include "update/state/index_cache.hpp"
 #include "update/state/state_file.hpp"
 
@@ -164,8 +165,9 @@ std::vector<VersionRecord> parse_version_records(ByteSpan fields) {
 
 Result<std::vector<VersionRecord>> read_version_records(FileSystem& file_system,
                                                         const std::filesystem::path& output_path) {
-  auto records =
-      read_record_files(file_system, StateDirectory::find_path(file_system, output_path), output_path);
+  const auto state_path = StateDirectory::find_checked_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state_path);
+  auto records = read_record_files(file_system, *state_path, output_path);
   if (!records || !records->empty()) return records;
   // The state directory moves into the output when its parent becomes read-only.
   return read_record_files(file_system, make_staging_path(output_path, kReservedPathPrefix), output_path)
@@ -220,7 +222,9 @@ Result<> write_version_record(const StateDirectory& state, const Provenance& pro
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kFormat1PathListName));
   RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(state.get_path()));
   if (index == nullptr) {
-    if (records->empty()) remove_cached_indexes(state);
+    if (!records->empty()) return {};
+    remove_cached_indexes(state);
+    remove_file_stamps(state);
     return {};
   }
   if (latest_index_owner) archive_latest_index(state, *latest_index_owner);
@@ -262,6 +266,7 @@ Result<> remove_version_records(const StateDirectory& state) {
        {kRecordsName, kRecordsCopyName, kMixedVersionsName, kFormat1PathListName})
     RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / name));
   remove_cached_indexes(state);
+  remove_file_stamps(state);
   return {};
 }
 
