@@ -22,6 +22,7 @@ struct PrefetchArguments {
   Duration timeout = 60s;
   std::string inventory_path;
   bool warms_all_routers = false;
+  bool warms_only_update = false;
   bool prints_json = false;
   bool is_quiet = false;
 };
@@ -79,10 +80,13 @@ nlohmann::json prefetch_into_all_routers(const PrefetchOptions& options, const s
 
 void run_prefetch(const PrefetchArguments& arguments) {
   const TimePoint start_time = get_current_time();
+  const PrefetchTarget target{
+      get_or_throw(parse_content_reference(arguments.name)),
+      arguments.warms_only_update ? PrefetchScope::kUpdate : PrefetchScope::kInstallation};
   const PrefetchOptions options{
       .faces = load_publisher_face_options(arguments.credentials),
       .router_address = get_or_throw(resolve_daemon_address(arguments.router_address)),
-      .name = to_string(get_or_throw(parse_content_reference(arguments.name))),
+      .name = format_prefetch_target(target),
       .timeout = arguments.timeout};
   const ProgressStyle progress_style = arguments.is_quiet ? ProgressStyle::kQuiet : detect_progress_style();
   nlohmann::json report;
@@ -94,11 +98,13 @@ void run_prefetch(const PrefetchArguments& arguments) {
   const Duration elapsed_time = get_current_time() - start_time;
   const std::string router = options.router_address.to_string();
   if (arguments.prints_json) {
-    report.update({{"name", options.name}, {"router", router}, {"elapsed_s", to_seconds(elapsed_time)}});
+    report.update(
+        {{"name", to_string(target.reference)}, {"router", router}, {"elapsed_s", to_seconds(elapsed_time)}});
     print_json(report);
   } else if (!arguments.is_quiet) {
     print_line(
-        fmt::format("prefetched {} ({}) into {} in {}", options.name, format_size(report["size_bytes"]),
+        fmt::format("prefetched {}{} ({}) into {} in {}", arguments.warms_only_update ? "the update to " : "",
+                    to_string(target.reference), format_size(report["size_bytes"]),
                     arguments.warms_all_routers ? report["warm_router_count"].dump() + " routers" : router,
                     format_duration(elapsed_time)));
   }
@@ -118,6 +124,8 @@ void add_prefetch_command(CLI::App& app) {
   CLI::Option* all_flag =
       command->add_flag("--all", arguments->warms_all_routers, "Warm every router of the network");
   add_inventory_option(*command, arguments->inventory_path)->needs(all_flag);
+  command->add_flag("--update", arguments->warms_only_update,
+                    "Load only the deltas, which consoles with another version read");
   add_credential_options(*command, arguments->credentials);
   add_seconds_option(*command, "--timeout", arguments->timeout, "Longest time without progress");
   command->add_flag("--json", arguments->prints_json, "Print the result as one JSON object");

@@ -9,7 +9,21 @@ namespace {
 constexpr uint8_t kRequestType = 1;
 constexpr uint8_t kProgressType = 2;
 
+constexpr std::string_view kUpdateSuffix = "@update";
+
 }  // namespace
+
+std::string format_prefetch_target(const PrefetchTarget& target) {
+  return to_string(target.reference).append(target.scope == PrefetchScope::kUpdate ? kUpdateSuffix : "");
+}
+
+Result<PrefetchTarget> parse_prefetch_target(std::string_view text) {
+  const bool is_update = text.ends_with(kUpdateSuffix);
+  if (is_update) text.remove_suffix(kUpdateSuffix.size());
+  return parse_content_reference(text).map([&](const ContentReference& reference) {
+    return PrefetchTarget{reference, is_update ? PrefetchScope::kUpdate : PrefetchScope::kInstallation};
+  });
+}
 
 Bytes encode_prefetch_request(std::string_view name) {
   Bytes message;
@@ -56,12 +70,14 @@ std::optional<Result<>> find_prefetch_outcome(const PrefetchProgress& progress, 
     case PrefetchState::kComplete:
       return Result<>{};
     case PrefetchState::kInvalidName:
-      return make_error(ErrorCode::kInvalidArgument, "{} refuses the name as invalid", router);
+      return make_error(ErrorCode::kInvalidArgument, "{} refuses the name as invalid{}", router,
+                        name.ends_with(kUpdateSuffix) ? "; --update needs routers of 0.5.0 or later" : "");
     case PrefetchState::kTooLarge:
       return make_error(ErrorCode::kOther,
                         "{} ({} bytes plus hash pages) does not fit the cache of {} ({} bytes); raise its "
-                        "--cache-size or --disk-cache-size",
-                        name, progress.size_bytes, router, progress.capacity_bytes);
+                        "--cache-size or --disk-cache-size{}",
+                        name, progress.size_bytes, router, progress.capacity_bytes,
+                        name.ends_with(kUpdateSuffix) ? "" : ", or prefetch only its deltas with --update");
     case PrefetchState::kOverloaded:
       return make_error(ErrorCode::kUnavailable, "{} runs too many prefetches; try again later", router);
     case PrefetchState::kRevoked:

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
-#include "base/result.hpp"
+#include "content/name.hpp"
 
 namespace rankcast {
 
@@ -23,6 +23,20 @@ struct PrefetchProgress {
   uint64_t capacity_bytes = 0;  ///< Of the router's largest cache tier.
   bool operator==(const PrefetchProgress&) const = default;
 };
+
+enum class PrefetchScope : uint8_t {
+  kInstallation,  ///< All that any fetch of the name reads.
+  kUpdate,        ///< What a console with an intact earlier or later version reads.
+};
+
+struct PrefetchTarget {
+  ContentReference reference;
+  PrefetchScope scope = PrefetchScope::kInstallation;
+};
+
+/// The text is the name of a request or a survey. A router before 0.5.0 refuses that of an update as invalid.
+std::string format_prefetch_target(const PrefetchTarget& target);
+Result<PrefetchTarget> parse_prefetch_target(std::string_view text);
 
 Bytes encode_prefetch_request(std::string_view name);
 std::optional<std::string> parse_prefetch_request(ByteSpan message);

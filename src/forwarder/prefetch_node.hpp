@@ -9,7 +9,7 @@ namespace rankcast {
 struct PrefetchOptions {
   FaceTableOptions faces;  ///< Needs `identity`. The node sets `role`.
   SocketAddress router_address;
-  std::string name;        ///< NAME or NAME@CONTENT_ID.
+  std::string name;        ///< See format_prefetch_target().
   Duration timeout = 60s;  ///< The longest time without progress.
 };
 

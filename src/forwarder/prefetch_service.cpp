@@ -1,6 +1,7 @@
 #include "forwarder/prefetch_service.hpp"
 
 #include "content/layout.hpp"
+#include "forwarder/prefetch_scope.hpp"
 
 namespace rankcast {
 namespace {
@@ -34,13 +35,13 @@ void PrefetchService::handle_message(TimePoint /*now*/, FaceId face_id, MessageC
                                      ByteSpan message) {
   const auto name = channel == MessageChannel::kPrefetch ? parse_prefetch_request(message) : std::nullopt;
   if (!name || faces_->find_face(face_id)->remote_role != Role::kPublisher) return;
-  const Result<ContentReference> reference = parse_content_reference(*name);
-  if (!reference) {
+  const Result<PrefetchTarget> target = parse_prefetch_target(*name);
+  if (!target) {
     send_progress(face_id, {.state = PrefetchState::kInvalidName});
   } else if (jobs_.size() >= kMaxJobs) {
     send_progress(face_id, {.state = PrefetchState::kOverloaded});
   } else {
-    jobs_.emplace(face_id, std::make_shared<Job>(Job{.reference = *reference}));
+    jobs_.emplace(face_id, std::make_shared<Job>(Job{.target = *target}));
   }
 }
 
@@ -50,10 +51,10 @@ void PrefetchService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
 }
 
 PrefetchProgress PrefetchService::renew_job(TimePoint now, PrefetchId prefetch_id,
-                                            const ContentReference& reference) {
+                                            const PrefetchTarget& target) {
   if (!jobs_.contains(prefetch_id)) {
     if (jobs_.size() >= kMaxJobs) return {.state = PrefetchState::kOverloaded};
-    jobs_.emplace(prefetch_id, std::make_shared<Job>(Job{.reference = reference}));
+    jobs_.emplace(prefetch_id, std::make_shared<Job>(Job{.target = target}));
   }
   Job& job = *jobs_.at(prefetch_id);
   job.expiry_time = now + kSurveyJobLifetime;
@@ -141,28 +142,39 @@ void PrefetchService::read_logs(TimePoint now, const std::shared_ptr<Job>& job) 
 void PrefetchService::resolve_name(Job& job) const {
   job.missing_generations.clear();
   job.pass_missing_count = SIZE_MAX;
-  job.manifests = list_contents(job.reference);
+  job.manifests = list_contents(job.target.reference);
   if (job.manifests.empty()) return;
+  if (job.target.scope == PrefetchScope::kUpdate) select_update(job);
   size_t generation_count = 0;
   job.progress.size_bytes = 0;
   for (const auto& content : job.manifests) {
-    const ContentLayout layout(content->size_bytes);
-    const uint64_t size_bytes = content->get_generations().count_bytes(content->size_bytes);
-    const size_t page_count = layout.get_generation_count() - layout.get_data_generation_count();
-    generation_count += ContentLayout(size_bytes).get_data_generation_count() + page_count;
-    job.progress.size_bytes += size_bytes;
+    generation_count += list_verifiable_generations(*content).size();
+    job.progress.size_bytes += content->get_generations().count_bytes(content->size_bytes);
   }
   job.progress.capacity_bytes = get_capacity_bytes();
   job.progress.state = PrefetchState::kTooLarge;
   if (generation_count <= capacity_generations_) start_pass(job);
 }
 
+void PrefetchService::select_update(Job& job) {
+  const Manifest& version = *job.manifests.back();
+  if (version.format == ContentFormat::kTree && version.size_bytes > 0) {
+    const GenerationKey key{version.content_id,
+                            ContentLayout(version.size_bytes).get_data_generation_count() - 1};
+    if (std::exchange(job.footer_key, key) != key || !job.footer) {
+      job.footer = nullptr;
+      job.manifests = {restrict_manifest(version, key.index)};
+      return;
+    }
+  }
+  job.manifests = select_update_contents(job.manifests, job.footer ? job.footer->get_bytes() : ByteSpan());
+}
+
 void PrefetchService::start_pass(Job& job) const {
   job.progress.cached_bytes = 0;
   for (const auto& manifest : job.manifests) {
     const ContentLayout layout(manifest->size_bytes);
-    for (GenerationIndex index = 0; index < layout.get_generation_count(); ++index) {
-      if (manifest->omits_generation(index)) continue;
+    for (const GenerationIndex index : list_verifiable_generations(*manifest)) {
       // The first pass requests everything, which verifies the disk's copies and writes those that it lacks.
       if (job.pass_missing_count == SIZE_MAX || !is_cached({manifest->content_id, index})) {
         job.missing_generations.emplace_back(manifest.get(), index);
@@ -237,6 +249,11 @@ void PrefetchService::request_generation(const std::shared_ptr<Job>& job, const 
         if (!generation) {
           job->missing_generations.emplace_front(&manifest, key.index);
           job->retry_time = now + kRetryDelay;
+          return;
+        }
+        if (key == job->footer_key && !std::exchange(job->footer, generation)) {
+          job->progress.state = PrefetchState::kResolving;
+          cancel_demands(*job);
           return;
         }
         // A generation that was already in memory may be missing from the disk.

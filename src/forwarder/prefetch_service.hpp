@@ -22,7 +22,7 @@ class PrefetchService final : private FaceListener {
   TimePoint poll(TimePoint now);
 
   /// Starts the job unless it exists, and keeps it for some seconds more.
-  PrefetchProgress renew_job(TimePoint now, PrefetchId prefetch_id, const ContentReference& reference);
+  PrefetchProgress renew_job(TimePoint now, PrefetchId prefetch_id, const PrefetchTarget& target);
 
   /// Returns list_name_contents(), or nothing while the catalog can still lack some of them.
   [[nodiscard]] ManifestList list_contents(const ContentReference& reference) const;
@@ -35,8 +35,13 @@ class PrefetchService final : private FaceListener {
 
  private:
   struct Job {
-    ContentReference reference;
+    PrefetchTarget target;
     ManifestList manifests;
+
+    // The scope of an update follows from the footer of the tree, which a first pass fetches alone.
+    std::optional<GenerationKey> footer_key;
+    GenerationPointer footer;
+
     PrefetchProgress progress;
     std::deque<std::pair<const Manifest*, GenerationIndex>> missing_generations;  ///< Not yet requested.
     size_t pass_missing_count = SIZE_MAX;  ///< At the start of the running pass.
@@ -57,6 +62,7 @@ class PrefetchService final : private FaceListener {
   void detect_withdrawal(Job& job);
   void read_logs(TimePoint now, const std::shared_ptr<Job>& job);
   void resolve_name(Job& job) const;
+  static void select_update(Job& job);
 
   /// Compares the job with the cache, and ends it or starts a pass over the generations that are missing.
   void start_pass(Job& job) const;

@@ -51,11 +51,11 @@ void RolloutMonitor::add_sample(TimePoint now, const StarvationSample& sample) {
 
 Bytes RolloutMonitor::answer_survey(TimePoint now, const SurveyRequest& request) {
   RouterStatus status{.version = get_release_version()};
-  if (const Result<ContentReference> reference = parse_content_reference(request.name)) {
-    measure_cached_share(prefetch_service_->list_contents(*reference), kMaxSurveyLookups, status);
+  if (const Result<PrefetchTarget> target = parse_prefetch_target(request.name)) {
+    measure_cached_share(prefetch_service_->list_contents(target->reference), kMaxSurveyLookups, status);
     if (request.prefetch_id) {
       status.prefetch_progress =
-          encode_prefetch_progress(prefetch_service_->renew_job(now, *request.prefetch_id, *reference));
+          encode_prefetch_progress(prefetch_service_->renew_job(now, *request.prefetch_id, *target));
     }
   }
   if (status.content_id) {
