@@ -7,7 +7,7 @@ namespace rankcast {
 namespace {
 
 /// Runs the steps for each content: the comparison with the existing output, staging, and the commit.
-class StagedFileOutput final : public FileOutput {
+class StagedFileOutput final : public PlainFileOutput {
  public:
   StagedFileOutput(std::shared_ptr<StagingArea> staging, Executor& executor)
       : staging_(std::move(staging)),
@@ -15,10 +15,19 @@ class StagedFileOutput final : public FileOutput {
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
+    begin_comparison(now, std::move(manifest), listener, [this](TimePoint /*now*/) { begin_staging(); });
+  }
+
+  void begin_comparison(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                        FetchOutputListener& listener, DiskTasks::Completion handle_difference) override {
+    const bool is_compared = step_ == Step::kDiffering && manifest == manifest_;
     manifest_ = std::move(manifest);
     listener_ = &listener;
     step_ = Step::kIdle;
-    tasks_.cancel_tasks(now, [this](TimePoint /*now*/) { begin_comparison(); });
+    tasks_.cancel_tasks(now, [=, this, handle_difference = std::move(handle_difference)](TimePoint time) {
+      staging_->refresh_existing_output();
+      is_compared ? handle_difference(time) : compare_existing_output(time, handle_difference);
+    });
   }
 
   void handle_generation(TimePoint /*now*/, const GenerationKey& key,
@@ -51,7 +60,7 @@ class StagedFileOutput final : public FileOutput {
   }
 
  private:
-  enum class Step : uint8_t { kIdle, kComparing, kStaging, kVerified, kCommitted, kDiscarded };
+  enum class Step : uint8_t { kIdle, kComparing, kDiffering, kStaging, kVerified, kCommitted, kDiscarded };
 
   void handle_task_result(TimePoint now, const Result<>& result) {
     if (result) {
@@ -62,22 +71,23 @@ class StagedFileOutput final : public FileOutput {
     }
   }
 
-  void begin_comparison() {
-    staging_->refresh_existing_output();
+  void compare_existing_output(TimePoint start_time, const DiskTasks::Completion& handle_difference) {
     File* existing_output = staging_->get_existing_output();
     if (existing_output == nullptr || staging_->get_existing_size() != manifest_->size_bytes) {
-      begin_staging();
+      step_ = Step::kDiffering;
+      handle_difference(start_time);
       return;
     }
     step_ = Step::kComparing;
-    compare_output(tasks_, *existing_output, *manifest_, [this](TimePoint now, bool is_equal) {
+    compare_output(tasks_, *existing_output, *manifest_, [=, this](TimePoint now, bool is_equal) {
       if (is_equal) {
         listener_->handle_output_progress(now, manifest_->size_bytes);
         finish_verification(now, [this, manifest = manifest_] {
           return staging_->keep_existing_output(manifest->content_hash);
         });
       } else {
-        begin_staging();
+        step_ = Step::kDiffering;
+        handle_difference(now);
       }
     });
   }
@@ -108,7 +118,7 @@ class StagedFileOutput final : public FileOutput {
 
 }  // namespace
 
-std::unique_ptr<FileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor) {
+std::unique_ptr<PlainFileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor) {
   return std::make_unique<StagedFileOutput>(std::move(staging), executor);
 }
 

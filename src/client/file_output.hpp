@@ -24,6 +24,14 @@ Result<std::unique_ptr<FileOutput>> open_file_output(FileSystem& file_system, Ex
                                                      const std::filesystem::path& output_path,
                                                      uint64_t fetch_id = 0);
 
-std::unique_ptr<FileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor);
+class PlainFileOutput : public FileOutput {
+ public:
+  /// Like begin_content(), but if the existing output is not the content, it calls `handle_difference` and is
+  /// idle. begin_content() with the same `manifest` then continues without another comparison.
+  virtual void begin_comparison(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                                FetchOutputListener& listener, DiskTasks::Completion handle_difference) = 0;
+};
+
+std::unique_ptr<PlainFileOutput> make_file_output(std::shared_ptr<StagingArea> staging, Executor& executor);
 
 }  // namespace rankcast

@@ -35,10 +35,14 @@ class FormatDispatcher final : public FileOutput {
         select_output(is_tree ? *outputs_.tree : **outputs_.plain, time);
         return;
       }
-      output_ = outputs_.tree.get();
-      outputs_.begin_plain_rollback(time, manifest, listener, [this](TimePoint refusal_time) {
-        select_output(**outputs_.plain, refusal_time);
-      });
+      if (!outputs_.comparing_plain) {
+        try_plain_rollback(time);
+        return;
+      }
+      // The search for a delta hashes the output on one thread, which a current output does not need.
+      output_ = outputs_.comparing_plain.get();
+      outputs_.comparing_plain->begin_comparison(
+          time, manifest, listener, std::bind_front(&FormatDispatcher::try_plain_rollback, this));
     };
     if (!std::exchange(has_begun_, true)) {
       begin_output(now);
@@ -59,6 +63,7 @@ class FormatDispatcher final : public FileOutput {
   }
 
   void commit_content(TimePoint now) override {
+    if (output_ != outputs_.tree.get() && outputs_.prepare_plain) outputs_.prepare_plain();
     if (output_ == outputs_.tree.get() || !outputs_.defer_plain_commit) {
       output_->commit_content(now);
       return;
@@ -89,6 +94,12 @@ class FormatDispatcher final : public FileOutput {
   }
 
  private:
+  void try_plain_rollback(TimePoint now) {
+    output_ = outputs_.tree.get();
+    outputs_.begin_plain_rollback(now, manifest_, *listener_,
+                                  [this](TimePoint time) { select_output(**outputs_.plain, time); });
+  }
+
   void select_output(FetchOutput& output, TimePoint now) {
     if (&output != outputs_.tree.get() && outputs_.prepare_plain) outputs_.prepare_plain();
     output_ = &output;

@@ -13,6 +13,8 @@ struct FormatOutputs {
   /// If set, it runs in the background instead of the commit of `plain`.
   std::function<Result<>(const Manifest&)> defer_plain_commit;
 
+  std::shared_ptr<PlainFileOutput> comparing_plain;  ///< `plain`, if it has this type.
+
   /// If set, a large plain file begins here. See TreeOutput::begin_plain_rollback().
   std::function<void(TimePoint, std::shared_ptr<const Manifest>, FetchOutputListener&,
                      const DiskTasks::Completion&)>

@@ -176,12 +176,15 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
           .value_or(std::vector<NameRecord>());
   const auto installer =
       std::make_shared<TreeInstaller>(file_system, executor, path, staging, options, source);
+  const std::shared_ptr<PlainFileOutput> plain_output =
+      staging ? make_file_output(*staging, executor) : nullptr;
   // A conversion of the Result would allocate in a noexcept function.
-  const auto make_plain_output = [&](const auto& area) -> std::shared_ptr<FetchOutput> {
-    return make_file_output(area, executor);
+  const auto get_plain_output = [&](const auto& /*area*/) -> std::shared_ptr<FetchOutput> {
+    return plain_output;
   };
-  FormatOutputs outputs{staging.map(make_plain_output), nullptr,
+  FormatOutputs outputs{staging.map(get_plain_output), nullptr,
                         std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
+  outputs.comparing_plain = plain_output;
   outputs.set_updating_tree(installer, file_system, path);
   // A plain file reads no deltas, and can need their space.
   outputs.prepare_plain = [&file_system, path] {
