@@ -111,6 +111,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Withdrawing a base that later versions use](withdrawn-bases.md)
 - [Committing a directory from a log](commit-log.md)
 - [Staging, resume and the end of a fetch](staging.md)
+- [One pipeline from the network to the disk](disk-pipeline.md)
+- [Warming routers with an update](update-prefetch.md)
 
 ## Libraries and operations
 

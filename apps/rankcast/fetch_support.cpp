@@ -37,20 +37,26 @@ class FetchDisplay {
 
   void show_progress(TimePoint now, const client::Progress& progress,
                      const std::optional<client::Turn>& turn) {
-    if (progress.verified_bytes != sample_.completed_bytes) last_progress_time_ = now;
+    // The installed bytes of compressed frames and deltas say little about the remaining time.
+    const bool shows_download = progress.phase == client::Phase::kDownloading &&
+                                progress.downloaded_bytes < progress.download_bytes &&
+                                progress.resumed_bytes + *progress.download_bytes != progress.size_bytes;
+    const uint64_t completed_bytes = shows_download ? progress.downloaded_bytes : progress.verified_bytes;
+    if (completed_bytes != sample_.completed_bytes) last_progress_time_ = now;
     if (std::exchange(resumed_bytes_, progress.resumed_bytes) != progress.resumed_bytes) {
       resume_end_time_ = now + kStallDisplayDelay;
     }
     // An update also copies local pieces while it downloads.
     sample_.label =
         now < resume_end_time_ && progress.verified_bytes == progress.resumed_bytes ? "resuming" : "fetching";
+    if (shows_download) sample_.label = "downloading";
     if (progress.phase == client::Phase::kScanning) sample_.label = "scanning";
     if (progress.phase == client::Phase::kVerifying) sample_.label = "verifying";
     if (progress.phase == client::Phase::kCommitting) sample_.label = "committing";
     const bool waits_for_turn = turn && turn->is_waiting;
     if (progress.release.is_waiting || waits_for_turn) sample_.label = "waiting";
-    sample_.completed_bytes = progress.verified_bytes;
-    sample_.total_bytes = progress.size_bytes.value_or(0);
+    sample_.completed_bytes = completed_bytes;
+    sample_.total_bytes = shows_download ? *progress.download_bytes : progress.size_bytes.value_or(0);
     const bool is_stalled = now - last_progress_time_ >= kStallDisplayDelay;
     std::vector<std::string> error_messages;
     sample_.paths.resize(progress.paths.size());

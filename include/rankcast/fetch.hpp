@@ -142,6 +142,10 @@ struct Progress {
 
   /// After a success: false if too few origins were reachable, so that the name can have a newer record.
   bool is_confirmed_by_origins = false;
+
+  /// The part of `download_bytes` that has arrived. In an update, it shows the progress of
+  /// Phase::kDownloading better than `verified_bytes` does.
+  std::uint64_t downloaded_bytes = 0;
 };
 
 /// A router whose port is full serves a few fetches at their full rate, while the others wait.
@@ -341,7 +345,8 @@ class Fetch {
   /// In the background, the fetch uses only the capacity that other traffic leaves on its links.
   void set_background(bool is_background);
 
-  /// Stops all traffic and the timeout until resume_transfer().
+  /// Stops all traffic, all use of the disk and the timeout until resume_transfer(). A commit that has begun
+  /// still ends.
   void pause_transfer();
   void resume_transfer();
 

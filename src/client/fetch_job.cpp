@@ -120,7 +120,10 @@ void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
   if (result_) return;
   last_progress_time_ = now;
   --requested_count_;
-  if (generation) received_bytes_ += generation->get_size();
+  if (generation) {
+    received_bytes_ += generation->get_size();
+    progress_.downloaded_bytes += generation->get_size();
+  }
   if (optional_requests_.erase(key) > 0 && generation) started_optional_contents_.insert(key.content_id);
   if (generation && key.index < data_generation_count_) progress_.verified_bytes += generation->get_size();
   output_->handle_generation(now, key, std::move(generation));
@@ -322,6 +325,8 @@ FetchProgress FetchJob::get_progress() const {
     progress.download_bytes = progress.disk_bytes =
         *progress.size_bytes - std::min(*progress.size_bytes, progress.resumed_bytes);
   progress = output_->get_progress().value_or(progress);
+  // A plan omits the hash pages, and the parts of generations outside its frames.
+  progress.downloaded_bytes = std::min(progress_.downloaded_bytes, progress.download_bytes.value_or(0));
   if (!manifest_) progress.phase = OutputPhase::kResolving;
   if (phase_ == Phase::kConfirming) progress.phase = OutputPhase::kVerifying;
   if (phase_ == Phase::kCommitting) progress.phase = OutputPhase::kCommitting;

@@ -60,6 +60,7 @@ class FetchJob final : private FetchOutputListener {
   void announce_requests(const ContentId& /*content_id*/, size_t generation_count) override {
     announced_count_ = announced_count_.value_or(0) + generation_count;
   }
+  [[nodiscard]] uint64_t get_downloaded_bytes() const override { return progress_.downloaded_bytes; }
   void request_hash_page(GenerationIndex index) override;
   [[nodiscard]] size_t get_window_size() const override;
   void handle_output_progress(TimePoint now, uint64_t resumed_bytes) override;

@@ -27,6 +27,7 @@ struct FetchProgress {
   std::optional<uint64_t> download_bytes;  ///< The content bytes that the output needs from the network.
   std::optional<uint64_t> disk_bytes;      ///< The free space that the installation needs.
   bool is_confirmed_by_origins = false;    ///< Valid from OutputPhase::kCommitting.
+  uint64_t downloaded_bytes = 0;           ///< Of `download_bytes`. The fetch counts them.
 };
 
 struct UnorderedRequest {
@@ -75,6 +76,9 @@ class FetchOutputListener {
   /// An output fails with ErrorCode::kUnavailable if it has stored a higher number. If the origins then
   /// confirm the record, the content begins again, and this returns true.
   [[nodiscard]] virtual bool overrides_stored_record() const { return false; }
+
+  /// Returns the bytes that have come from the network since FetchOutput::begin_content().
+  [[nodiscard]] virtual uint64_t get_downloaded_bytes() const { return 0; }
 
   /// Returns whether a request for the generation needs no download. It may block, and is thread-safe.
   [[nodiscard]] virtual bool is_generation_local(const GenerationKey& /*key*/) const { return false; }

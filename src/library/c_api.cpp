@@ -311,6 +311,13 @@ rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_f
   });
 }
 
+rankcast_status rankcast_get_downloaded_bytes(const rankcast_fetch* fetch, uint64_t* downloaded_bytes) {
+  return catch_errors([&] {
+    *check_pointer(downloaded_bytes, "downloaded_bytes") =
+        check_pointer(fetch, "fetch")->get_progress().downloaded_bytes;
+  });
+}
+
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release) {
   static_assert(sizeof release->name > rankcast::kMaxNameBytes);
   return catch_errors([&] {

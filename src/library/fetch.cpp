@@ -62,6 +62,10 @@ class Fetch::Implementation {
     });
   }
 
+  void set_paused(bool is_paused) {
+    post_command([this, is_paused](Connection& /*connection*/) { session_->set_paused(is_paused); });
+  }
+
   /// Allocates nothing, because the destructor calls it.
   void request_cancellation() {
     is_cancel_requested_ = true;
@@ -190,13 +194,9 @@ void Fetch::set_background(bool is_background) {
       [is_background](Connection& connection) { connection.get_node().set_background(is_background); });
 }
 
-void Fetch::pause_transfer() {
-  implementation_->post_command([](Connection& connection) { connection.get_node().pause_fetch(); });
-}
+void Fetch::pause_transfer() { implementation_->set_paused(true); }
 
-void Fetch::resume_transfer() {
-  implementation_->post_command([](Connection& connection) { connection.get_node().resume_fetch(); });
-}
+void Fetch::resume_transfer() { implementation_->set_paused(false); }
 
 void Fetch::cancel_transfer() { implementation_->request_cancellation(); }
 

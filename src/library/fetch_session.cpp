@@ -246,6 +246,13 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
   return outcome;
 }
 
+void FetchSession::set_paused(bool is_paused) {
+  FetchNode& node = connection_->get_node();
+  is_paused ? node.pause_fetch() : node.resume_fetch();
+  // No commit starts during a pause. One that has started defers a cancellation, so it must end.
+  executor_.set_paused(is_paused && !node.is_committing());
+}
+
 std::optional<Turn> FetchSession::get_turn() const {
   const FaceService service = connection_->get_node().get_service();
   if (service.state == ServiceState::kUnordered) return std::nullopt;
@@ -269,7 +276,8 @@ Progress FetchSession::get_progress() const {
       .phase = static_cast<Phase>(transfer.phase),
       .download_bytes = transfer.download_bytes,
       .disk_bytes = transfer.disk_bytes,
-      .is_confirmed_by_origins = transfer.is_confirmed_by_origins};
+      .is_confirmed_by_origins = transfer.is_confirmed_by_origins,
+      .downloaded_bytes = transfer.downloaded_bytes};
   if (transfer.size_bytes) {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);

@@ -29,6 +29,9 @@ class FetchSession {
   Outcome run_fetch(const std::atomic<bool>& is_cancel_requested,
                     const std::function<void()>& report_progress);
 
+  /// A pause stops the traffic and the disk tasks, except those of a commit.
+  void set_paused(bool is_paused);
+
   [[nodiscard]] Progress get_progress() const;
   [[nodiscard]] std::optional<Turn> get_turn() const;
 

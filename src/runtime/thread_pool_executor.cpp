@@ -26,11 +26,19 @@ class ThreadPoolExecutor::Worker {
     condition_.notify_one();
   }
 
+  void set_paused(bool is_paused) {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_paused_ = is_paused;
+    }
+    condition_.notify_one();
+  }
+
  private:
   /// Returns an empty function once a stop is requested.
   std::function<void()> wait_for_task() {
     std::unique_lock lock(mutex_);
-    condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    condition_.wait(lock, [this] { return is_stopping_ || (!is_paused_ && !tasks_.empty()); });
     if (is_stopping_) return {};
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop();
@@ -41,6 +49,7 @@ class ThreadPoolExecutor::Worker {
   std::condition_variable condition_;
   std::queue<std::function<void()>> tasks_;
   bool is_stopping_ = false;
+  bool is_paused_ = false;
   std::unique_ptr<Thread> thread_ = get_platform().start_thread("rankcast-disk", [this] {
     while (const std::function<void()> task = wait_for_task()) task();
   });
@@ -57,7 +66,10 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
                                      std::function<void(TimePoint)> completion) {
   if (*is_stopped_) return;
   std::unique_ptr<Worker>& worker = workers_[queue_index % workers_.size()];
-  if (!worker) worker = std::make_unique<Worker>();
+  if (!worker) {
+    worker = std::make_unique<Worker>();
+    worker->set_paused(is_paused_);
+  }
   NodeLoop::Task guarded_completion = [is_stopped = is_stopped_,
                                        completion = std::move(completion)](TimePoint now) {
     if (!*is_stopped && completion) completion(now);
@@ -75,6 +87,13 @@ void ThreadPoolExecutor::submit_task(size_t queue_index, std::function<void()> w
 }
 
 size_t ThreadPoolExecutor::get_core_count() const { return get_platform().get_core_count(); }
+
+void ThreadPoolExecutor::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    if (worker) worker->set_paused(is_paused);
+  }
+}
 
 void ThreadPoolExecutor::stop_threads() {
   *is_stopped_ = true;

@@ -20,6 +20,9 @@ class ThreadPoolExecutor final : public Executor {
                    std::function<void(TimePoint)> completion) override;
   [[nodiscard]] size_t get_core_count() const override;
 
+  /// While the executor is paused, no further task starts. Call it from the loop's thread.
+  void set_paused(bool is_paused);
+
   /// Waits for the running tasks, and discards all other tasks and completions. Call it from the loop's
   /// thread, or after NodeLoop::run_node() has returned, and before the node is destroyed.
   void stop_threads();
@@ -30,6 +33,7 @@ class ThreadPoolExecutor final : public Executor {
   NodeLoop* loop_;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>(false);  ///< Posted completions share it.
   std::vector<std::unique_ptr<Worker>> workers_;
+  bool is_paused_ = false;
 };
 
 }  // namespace rankcast

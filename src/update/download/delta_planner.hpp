@@ -1,6 +1,8 @@
 // Chooses the deltas of an update: the version's own, a chain through its ancestors, or rollback deltas.
 #pragma once
 
+#include <cmath>
+
 #include "update/download/delta_schedule.hpp"
 #include "update/reader/remote_tree.hpp"
 
@@ -21,6 +23,11 @@ class DeltaPlanner {
   void plan_deltas(std::function<void()> completion);
 
   [[nodiscard]] const DeltaSchedule& get_schedule() const { return schedule_; }
+
+  /// Returns the download of the segments and of the open ranges. Local chunks can reduce the second.
+  [[nodiscard]] uint64_t estimate_download_bytes() const {
+    return std::isfinite(schedule_bytes_) ? static_cast<uint64_t>(schedule_bytes_) : 0;
+  }
   [[nodiscard]] const LocalPieces& get_local_pieces() const { return local_pieces_; }
 
  private:

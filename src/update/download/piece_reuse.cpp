@@ -9,6 +9,7 @@ PieceReuse::PieceReuse(DiskTasks& tasks, RemoteTree& remote, const LocalTree& lo
       spool_(local.get_file_system(), spool_path, local.get_root_path()),
       context_{&remote.get_index().files, &planner_.get_local_pieces(), &staged, &spool_} {
   planner_.plan_deltas([this, &tasks, completion] {
+    download_bytes_ = planner_.estimate_download_bytes();
     const DiskTasks::Completion finish_part = join_completions(2, completion);
     read_ranges(tasks, list_copied_pieces(), std::bind_front(&LocalPieces::open_file, context_.local),
                 std::bind_front(&PieceReuse::copy_pieces, this), finish_part);

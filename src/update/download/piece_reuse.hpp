@@ -16,6 +16,9 @@ class PieceReuse {
   /// It is known once the deltas are planned.
   [[nodiscard]] bool uses_spool() const { return uses_spool_; }
 
+  /// See DeltaPlanner::estimate_download_bytes(). It has no value until the deltas are planned.
+  [[nodiscard]] std::optional<uint64_t> get_download_bytes() const { return download_bytes_; }
+
  private:
   /// Returns the local pieces that equal missing ones. Each path index is a
   /// LocalPieces::Location::file_index.
@@ -29,6 +32,7 @@ class PieceReuse {
   DeltaSpool spool_;
   SegmentContext context_;
   bool uses_spool_ = false;
+  std::optional<uint64_t> download_bytes_;
 };
 
 }  // namespace rankcast

@@ -35,6 +35,8 @@ class PreloadOutput final : public FileOutput {
       sequence_number_ = sequence_number;
       overrides_stored_record_ = listener_->overrides_stored_record();
       fetcher_.emplace(tasks_, *listener_);
+      downloaded_table_keys_.clear();
+      downloaded_bytes_ = listener_->get_downloaded_bytes();
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
           DiskQueue::kScanAndCommit, [this] { return open_stores(); },
@@ -45,6 +47,8 @@ class PreloadOutput final : public FileOutput {
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
     if (!is_reading_) return;
+    const uint64_t previous_bytes = std::exchange(downloaded_bytes_, listener_->get_downloaded_bytes());
+    if (downloaded_bytes_ > previous_bytes && !progress_.size_bytes) downloaded_table_keys_.insert(key);
     const auto deliver = [=, this](TimePoint /*now*/) { fetcher_->handle_generation(key, generation); };
     if (generation && !has_store_) unsaved_generations_.emplace_back(key, generation);
     if (!generation || !has_store_) {
@@ -259,10 +263,9 @@ class PreloadOutput final : public FileOutput {
   Result<> clear_stored_generations(std::span<const LocalRange> items) {
     for (const auto& [index, range] : items) {
       FrameRequest& request = generations_[index];
-      if (!store_->read_generation({request.pack->content->content_id, get_generation_range(range).begin},
-                                   range.size_bytes))
-        continue;
-      found_bytes_ += range.size_bytes;
+      const GenerationKey key{request.pack->content->content_id, get_generation_range(range).begin};
+      if (!store_->read_generation(key, range.size_bytes)) continue;
+      (downloaded_table_keys_.contains(key) ? written_bytes_ : found_bytes_) += range.size_bytes;
       request.pack = nullptr;
     }
     return {};
@@ -274,8 +277,8 @@ class PreloadOutput final : public FileOutput {
         pack_.content->format == ContentFormat::kTree
             ? planner_->get_changed_space()
             : std::vector<VolumeSpace>{{.required_bytes = *progress_.size_bytes}};
-    const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_;
-    progress_.download_bytes = missing_bytes;
+    const uint64_t missing_bytes = *progress_.size_bytes - found_bytes_ - written_bytes_;
+    progress_.download_bytes = *progress_.size_bytes - found_bytes_;
     progress_.disk_bytes = sum_required_bytes(installation);
     tasks_.run_task(
         DiskQueue::kScanAndCommit, [=, this] { return free_space(missing_bytes, installation); },
@@ -334,6 +337,8 @@ class PreloadOutput final : public FileOutput {
   std::atomic<uint64_t> found_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   size_t queued_write_count_ = 0;
+  uint64_t downloaded_bytes_ = 0;                  ///< Of the fetch, at the last generation.
+  std::set<GenerationKey> downloaded_table_keys_;  ///< What the first plan has read from the network.
   bool is_reading_ = false;
   bool has_store_ = false;
 

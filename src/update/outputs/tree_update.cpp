@@ -3,6 +3,7 @@
 #include "client/output_comparison.hpp"
 #include "client/staging_area.hpp"
 #include "update/download/chunk_reuse.hpp"
+#include "update/download/download_costs.hpp"
 
 namespace rankcast {
 
@@ -85,10 +86,12 @@ void TreeUpdate::start_download() {
 }
 
 void TreeUpdate::reuse_local_pieces() {
+  reuse_start_bytes_ = get_downloaded_bytes();
   const size_t unavailable_count = remote_->get_fetcher().get_unavailable_count();
   const auto finish_reuse = [this, unavailable_count](TimePoint /*now*/) {
     const bool has_lost_delta = remote_->get_fetcher().get_unavailable_count() > unavailable_count;
     const bool has_used_spool = piece_reuse_->uses_spool();
+    download_bytes_ = get_progress().download_bytes;
     piece_reuse_.reset();
     if (has_lost_delta && !staged_->list_missing_ranges().empty()) {
       reuse_local_pieces();  // The next plan avoids the deltas that have turned out to be unpublished.
@@ -117,13 +120,26 @@ void TreeUpdate::fetch_missing_pieces() {
   const ChunkQuery query{&*local_, &*staged_, staged_->list_missing_ranges(),
                          std::bind_front(&StagedPieces::store_range, &*staged_, DataOrigin::kDisk)};
   reuse_chunks(*tasks_, *remote_, query, [this](std::span<const ByteRange> remainder) {
+    count_frame_bytes(remainder);
     remote_->fetch_stream(remainder,
                           std::bind_front(&StagedPieces::store_range, &*staged_, DataOrigin::kNetwork),
                           continue_with(&TreeUpdate::verify_staging));
   });
 }
 
+void TreeUpdate::count_frame_bytes(std::span<const ByteRange> ranges) {
+  const auto size_bytes = std::make_shared<uint64_t>(get_downloaded_bytes());
+  const auto count_bytes = [=, this, frames = remote_->list_stream_frames(ranges)] {
+    for (const FrameRequest& frame : frames) *size_bytes += count_download_bytes(*remote_, frame);
+    return Result<>();
+  };
+  tasks_->run_task(DiskQueue::kDevice, count_bytes, [=, this](TimePoint /*now*/) {
+    if (phase_ == OutputPhase::kDownloading) download_bytes_ = *size_bytes;
+  });
+}
+
 void TreeUpdate::verify_staging() {
+  download_bytes_ = get_downloaded_bytes();
   phase_ = OutputPhase::kVerifying;
   flusher_->finish_flush(finish_verification_);
 }
@@ -165,6 +181,9 @@ void TreeUpdate::check_plain_file_hash() {
 FetchProgress TreeUpdate::get_progress() const {
   FetchProgress progress = staged_->get_progress();
   progress.phase = phase_;
+  progress.download_bytes = piece_reuse_ && piece_reuse_->get_download_bytes()
+                                ? reuse_start_bytes_ + *piece_reuse_->get_download_bytes()
+                                : download_bytes_;
   if (const uint64_t disk_bytes = disk_bytes_; disk_bytes != kUnknownDiskBytes)
     progress.disk_bytes = disk_bytes;
   return progress;

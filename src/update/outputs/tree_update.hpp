@@ -40,6 +40,10 @@ class TreeUpdate {
   void reuse_local_pieces();
   void finish_piece_reuse();
   void fetch_missing_pieces();
+  void count_frame_bytes(std::span<const ByteRange> ranges);
+  [[nodiscard]] uint64_t get_downloaded_bytes() const {
+    return remote_->get_fetcher().get_listener().get_downloaded_bytes();
+  }
   void verify_staging();
   void finish_update(TimePoint now);
   void check_plain_file_hash();
@@ -56,6 +60,8 @@ class TreeUpdate {
   std::optional<AdoptionSearch> adoption_search_;
   OutputPhase phase_ = OutputPhase::kScanning;
   std::atomic<uint64_t> disk_bytes_ = kUnknownDiskBytes;
+  std::optional<uint64_t> download_bytes_;  ///< While `piece_reuse_` has no plan.
+  uint64_t reuse_start_bytes_ = 0;          ///< The download before `piece_reuse_`.
   EntryList staged_entries_;
   std::vector<LocalRange> resumable_ranges_;
   DiskTasks::Completion finish_verification_;  ///< Called for the staged files, and for the assumed ones.

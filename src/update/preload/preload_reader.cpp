@@ -185,6 +185,8 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   }
   [[nodiscard]] uint64_t get_sequence_number() const override { return listener_->get_sequence_number(); }
 
+  [[nodiscard]] uint64_t get_downloaded_bytes() const override { return listener_->get_downloaded_bytes(); }
+
   [[nodiscard]] bool overrides_stored_record() const override { return listener_->overrides_stored_record(); }
 
   [[nodiscard]] bool is_generation_local(const GenerationKey& key) const override {
