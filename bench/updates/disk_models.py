@@ -31,7 +31,8 @@ class Disk(contextlib.ExitStack):
         """Returns the mean time of a sequential write and of a sequential read."""
         path, start_time = self.directory / "pass", time.monotonic()
         options = ["bs=4M", f"count={size_bytes >> 22}", "status=none"]
-        subprocess.run(["dd", "if=/dev/zero", f"of={path}", "oflag=direct", "conv=fsync", *options], check=True)
+        subprocess.run(["dd", "if=/dev/zero", f"of={path}", "oflag=direct", "conv=fsync", *options],
+                       check=True)
         subprocess.run(["dd", f"if={path}", "of=/dev/null", "iflag=direct", *options], check=True)
         elapsed_s = time.monotonic() - start_time
         path.unlink()
@@ -48,9 +49,11 @@ class HardDisk(Disk):
         with image_path.open("wb") as image:
             image.truncate(size_bytes >> 20 << 20)
         self.callback(image_path.unlink)
-        subprocess.run(["mkfs.ext4", "-qm0", "-E", "lazy_itable_init=0,lazy_journal_init=0", image_path], check=True)
+        subprocess.run(["mkfs.ext4", "-qm0", "-E", "lazy_itable_init=0,lazy_journal_init=0", image_path],
+                       check=True)
         self.model = self.enter_context(subprocess.Popen(
-            [model_program, image_path, device_path, str(read_ahead_bytes)], stdout=subprocess.PIPE, text=True))
+            [model_program, image_path, device_path, str(read_ahead_bytes)],
+            stdout=subprocess.PIPE, text=True))
         self.callback(self.model.terminate)
         while device_path.stat().st_size == 0:
             if self.model.poll() is not None:

@@ -25,7 +25,8 @@ def create_tree(root: Path, size_bytes: int, sample: bytes) -> None:
     (root / "paks").mkdir(parents=True)
     for index in range(ARCHIVE_COUNT):
         write_random_file(root / f"paks/chunk{index}.pak", int(0.7 * size_bytes / ARCHIVE_COUNT))
-    for directory, share, mean_bytes in (("assets", 0.2, MEDIUM_FILE_BYTES), ("scripts", 0.1, SMALL_FILE_BYTES)):
+    for directory, share, mean_bytes in (("assets", 0.2, MEDIUM_FILE_BYTES),
+                                         ("scripts", 0.1, SMALL_FILE_BYTES)):
         for index in range(int(share * size_bytes / mean_bytes)):
             path = root / f"{directory}/{index // 100}/{rng.getrandbits(48):x}.bin"
             file_bytes = 64 + int(rng.expovariate(1 / mean_bytes))

@@ -23,7 +23,7 @@ COLUMNS = ["network", "read", "write"]
 
 
 def read_loopback_bytes() -> int:
-    return next(int(line.split()[1]) for line in Path("/proc/net/dev").read_text().splitlines() if " lo:" in line)
+    return int(Path("/proc/net/dev").read_text().split(" lo:")[1].split()[0])
 
 
 def list_checksums(path: Path) -> set[bytes]:
@@ -39,7 +39,7 @@ def sum_file_sizes(checksums: set[bytes]) -> int:
 
 
 def measure_command(command: list[str | Path], max_written_bytes: float = float("inf")) -> tuple[float, str]:
-    """Returns the elapsed time and a timeline. It kills the process once that has written `max_written_bytes`."""
+    """Returns the elapsed time and a timeline. It kills the process after `max_written_bytes`."""
     start_bytes, start_time = read_loopback_bytes(), time.monotonic()
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     exit_descriptor, peak_memory_kib = os.pidfd_open(process.pid), 0
@@ -60,8 +60,8 @@ def measure_command(command: list[str | Path], max_written_bytes: float = float(
         raise subprocess.CalledProcessError(process.returncode, command)
     parts = []
     for index, total_bytes in enumerate(samples[-1][1] if samples else []):
-        begin_s, end_s = (next(sample_time for sample_time, values in samples if values[index] >= share * total_bytes)
-                          for share in (0.005, 0.995))
+        begin_s, end_s = (next(sample_time for sample_time, values in samples
+                               if values[index] >= share * total_bytes) for share in (0.005, 0.995))
         if total_bytes > 5e6:
             size = f" ({total_bytes / 1e9:.2f} GB)" if index > 0 else ""
             parts.append(f"{COLUMNS[index]} {begin_s:.1f}-{end_s:.1f}{size}")
@@ -112,7 +112,8 @@ class Series:
         if "update" in steps:
             self.run_fetch("update", "/game/1.1")
         if "trusted_update" in steps:  # After an update, it is the rollback.
-            self.run_fetch("trusted_update", "/game/1.0" if "update" in steps else "/game/1.1", "--trust-unchanged")
+            name = "/game/1.0" if "update" in steps else "/game/1.1"
+            self.run_fetch("trusted_update", name, "--trust-unchanged")
         self.remove_output()
 
 
@@ -144,9 +145,9 @@ def publish_versions(network: LocalNetwork, size_bytes: int, steps: list[str]) -
 def start_link(network: LocalNetwork, rate_mbps: str) -> str:
     address = f"127.0.0.2:{10000 + int(rate_mbps)}"
     link = network.enter_context(subprocess.Popen(
-        [network.program.with_name("rankcast-testbed"), "link", f"--to={network.router}", f"--listen={address}",
-         f"--downlink-mbps={rate_mbps}", f"--uplink-mbps={rate_mbps}", "--rtt-ms=20", "--buffer-ms=20",
-         "--loss-rate=0.02"], stdout=subprocess.PIPE))
+        [network.program.with_name("rankcast-testbed"), "link", f"--to={network.router}",
+         f"--listen={address}", f"--downlink-mbps={rate_mbps}", f"--uplink-mbps={rate_mbps}", "--rtt-ms=20",
+         "--buffer-ms=20", "--loss-rate=0.02"], stdout=subprocess.PIPE))
     network.callback(link.terminate)
     assert link.stdout
     link.stdout.readline()
@@ -155,7 +156,7 @@ def start_link(network: LocalNetwork, rate_mbps: str) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="runs the daemons and publishes")
+    parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="for daemons and publishing")
     parser.add_argument("--clients", type=Path, nargs="+", help="they take turns; the default is --program")
     parser.add_argument("--directory", type=Path, default=Path("/tmp"))
     parser.add_argument("--size-bytes", type=lambda text: int(float(text)), default=10**9)
@@ -165,7 +166,8 @@ def main() -> None:
     arguments = parser.parse_args()
     size_bytes = arguments.size_bytes
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with LocalNetwork(arguments.program, arguments.directory, f"--cache-size={2 * size_bytes + (1 << 28)}") as network:
+    cache_option = f"--cache-size={2 * size_bytes + (1 << 28)}"
+    with LocalNetwork(arguments.program, arguments.directory, cache_option) as network:
         checksums = publish_versions(network, size_bytes, arguments.steps)
         paths = {rate: start_link(network, rate) if rate != "0" else network.router
                  for rate in {target.split("-")[1] for target in arguments.targets}}

@@ -88,8 +88,8 @@ std::filesystem::path StateDirectory::find_path(FileSystem& file_system,
 
 Result<std::filesystem::path> StateDirectory::find_checked_path(FileSystem& file_system,
                                                                 const std::filesystem::path& output_path) {
-  const std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
-  const std::filesystem::path inner_path = output_path / kReservedPathPrefix;
+  std::filesystem::path outer_path = make_staging_path(output_path, kReservedPathPrefix);
+  std::filesystem::path inner_path = output_path / kReservedPathPrefix;
   const Result<bool> has_output = has_directory(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(has_output);
   if (!*has_output) return outer_path;

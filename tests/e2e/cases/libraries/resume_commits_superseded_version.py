@@ -21,7 +21,9 @@ def start_paused_fetch(router, output):
     """Returns a paused fetch that needs no more data (in the control, one that does), or None."""
 
     def pause_once(fetch, progress):
-        if fetch.handle and progress.verified_bytes > 0 and not pause_times:
+        # A pause also stops the writes, so it must follow the last of them.
+        min_bytes = 1 if IS_CONTROL else max(1, progress.size_bytes)
+        if fetch.handle and progress.verified_bytes >= min_bytes and not pause_times:
             pause_times.append(time.monotonic())
             fetch.pause_transfer()
 
