@@ -21,6 +21,30 @@ The lint and TSan's unit tests are not in the table. A case's killed processes a
 
 Waiting no longer matters once the steps overlap: the limit is this sum divided by the cores.
 
+## Result
+
+One whole run took 26 minutes instead of 45, with the real-time cases, the sweeps and one more release added. Other work shared the machine, and the
+compiler cache was partly warm. Four end-to-end tests failed under the sanitizers; see below. **The goal of 20 minutes with a cold cache is not met**, and five
+consecutive passes were not run. `scripts/test` alone took 9 minutes on 8 shared cores with a warm cache.
+
+| Step | Wall, s | CPU, s |
+|---|---|---|
+| `asan` | 1,561 | 12,799 |
+| `tsan` | 1,566 | 11,439 |
+| `test` | 653 | 3,839 |
+| `lint` | 659 | 3,283 |
+| `fuzz` | 422 | 1,062 |
+| `compatibility` | 597 | 914 |
+| `sweeps` | 190 | 839 |
+| `linux-arm64`, `windows-x86_64` | 730, 758 | 703, 532 |
+| `real-time` | 590 | 612 |
+
+The sum of 600 CPU minutes is 19 minutes of 32 cores, and five hours of 2. What stands in the way:
+
+- The sanitizers are two thirds of it. Most is simulations under ASan, and the end-to-end tests under TSan.
+- Niceness 19 starves long jobs. A unity file of the ASan programs waited for minutes, and one discovery simulation under TSan took 772 s. The hang timeout of
+  unit tests is therefore 2,400 s instead of 900. Starting those jobs first, at a higher priority, is untried.
+
 ## Design
 
 | Choice | Reason |
