@@ -89,6 +89,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [One ordered history per name](name-history.md)
 - [Routing and the catalog](routing-and-catalog.md)
 - [Epochs in sequence numbers](sequence-epochs.md)
+- [A restore of all origins ends with a command](explicit-recovery.md)
 - [Reads after an interrupted vote](interrupted-votes.md)
 - [Votes whose content is lost](abandoned-votes.md)
 - [Racing publishes](racing-publishes.md)

@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_export_key_command(app);
   add_enroll_command(app);
   add_revoke_command(app);
+  add_recover_history_command(app);
   add_origin_command(app);
   add_router_command(app);
   add_prefetch_command(app);

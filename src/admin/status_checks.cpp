@@ -49,7 +49,8 @@ Result<> check_readiness(const json& status) {
   if (status.at("catalog").at("is_synchronized") != true)
     lines.emplace_back("catalog_loading: the log of a reachable origin is incomplete");
   if (status.at("role") == to_string(Role::kOrigin)) {
-    if (status.at("voting").at("state") != "current")
+    // A recovering origin serves, and `recover-history` must reach it.
+    if (const json& state = status.at("voting").at("state"); state != "current" && state != "recovering")
       lines.push_back("not_voting: " + status.at("voting").at("description").get<std::string>());
     if (const json& backlog = status.at("store").at("replication_backlog"); backlog != 0)
       lines.push_back(fmt::format(

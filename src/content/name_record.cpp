@@ -39,14 +39,6 @@ Bytes encode_signed_message(NameRecord record, RecordStage stage) {
   return message;
 }
 
-/// A record that keeps its epoch must also outnumber those that a restore of the origins has lost.
-/// `restore_epoch` is the Unix time of that restore, and the result counts the hours since 2026. It stays in
-/// the range that compare_slots() orders.
-uint64_t get_min_slot(uint64_t restore_epoch) {
-  constexpr uint64_t kStartTime = 1'767'225'600;
-  return std::min((std::max(restore_epoch, kStartTime) - kStartTime) / 3600, (kSlotsPerEpoch / 2) - 1);
-}
-
 auto get_precedence(const NameRecord& record) {
   const bool has_release_key = record.get_manifest() != nullptr && record.get_manifest()->get_release_key();
   return std::visit(
@@ -109,25 +101,6 @@ bool supersedes(const NameRecord& newer, const NameRecord& older) {
   return get_precedence(newer) > get_precedence(older);
 }
 
-bool follows_loss_of(const NameRecord& later, const NameRecord& lost) {
-  // Within one history, a higher epoch has a later slot.
-  const uint64_t lost_epoch = get_epoch(lost.sequence_number);
-  return later.get_manifest() != nullptr && get_epoch(later.sequence_number) < lost_epoch &&
-         std::is_gt(compare_slots(later.sequence_number, lost.sequence_number)) &&
-         get_slot(later.sequence_number) > get_min_slot(lost_epoch);
-}
-
-bool has_slot_after_restore(uint64_t sequence_number, uint64_t restore_epoch) {
-  const uint64_t min_slot = get_min_slot(restore_epoch);
-  return min_slot > 0 && get_slot(sequence_number) >= min_slot;
-}
-
-bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch) {
-  return later.get_manifest() != nullptr && has_slot_after_restore(later.sequence_number, restore_epoch) &&
-         get_epoch(other.sequence_number) < restore_epoch && other.signature != later.signature &&
-         supersedes(other, later);
-}
-
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record) {
   if (record->get_manifest() == nullptr) return nullptr;
   return {record, record->get_manifest()};
@@ -169,11 +142,7 @@ std::vector<std::shared_ptr<const Manifest>> RecordSet::list_manifests() const {
 }
 
 uint64_t RecordSet::choose_next_sequence_number(const NameChange& change, uint64_t min_epoch) const {
-  uint64_t next_number = get_sequence_number() + 1;
-  // The choice of the slot must not depend on `change`, because all proposals after one record compete for
-  // it.
-  if (const uint64_t epoch = get_epoch(next_number); is_published() && min_epoch > epoch)
-    next_number = std::max(next_number, (epoch * kSlotsPerEpoch) + get_min_slot(min_epoch));
+  const uint64_t next_number = get_sequence_number() + 1;
   const auto* manifest = std::get_if<Manifest>(&change);
   if (manifest != nullptr && find_manifest(get_reference(*manifest))) return next_number;
   const uint64_t epoch = get_epoch(next_number) + (manifest != nullptr && !records_.empty() ? 1 : 0);

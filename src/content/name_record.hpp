@@ -52,18 +52,6 @@ bool has_valid_signatures(const NameRecord& record, RecordStage stage);
 /// then the record that has its release key.
 bool supersedes(const NameRecord& newer, const NameRecord& older);
 
-/// Returns whether a restore of the origins has lost `lost`, and `later` has been voted since. `lost`
-/// supersedes it nevertheless, because it belongs to a later publication, and `later` had to keep its epoch.
-bool follows_loss_of(const NameRecord& later, const NameRecord& lost);
-
-/// Returns whether the slot is as late as that of a published name's first vote after the restore that has
-/// set `restore_epoch`. A vote after an earlier restore in the same hour has such a slot too.
-bool has_slot_after_restore(uint64_t sequence_number, uint64_t restore_epoch);
-
-/// Returns whether the slot of `later` is that of a vote after the restore that has set `restore_epoch`, and
-/// `other` supersedes it from an earlier epoch than that. `other` can also be a true successor.
-bool may_follow_loss_of(const NameRecord& later, const NameRecord& other, uint64_t restore_epoch);
-
 /// Returns a pointer that shares the ownership of `record`, or nullptr if it has no manifest.
 std::shared_ptr<const Manifest> share_manifest(const RecordPointer& record);
 
@@ -76,11 +64,6 @@ class RecordSet {
 
   /// Returns whether the set has `record` or a record that supersedes it.
   [[nodiscard]] bool covers_record(const NameRecord& record) const;
-
-  /// Returns whether the current record follows the loss of `record`; see follows_loss_of().
-  [[nodiscard]] bool has_replaced_lost_record(const NameRecord& record) const {
-    return !records_.empty() && follows_loss_of(*records_.front(), record);
-  }
 
   /// Returns the record that the bare name resolves to, or nullptr for an empty set.
   [[nodiscard]] RecordPointer find_current_record() const {

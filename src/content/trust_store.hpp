@@ -30,6 +30,11 @@ class TrustStore {
 
   /// Returns whether there is no publisher key.
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+
+  /// Returns whether the key is trusted for any name.
+  [[nodiscard]] bool has_key(const PublicKey& public_key) const {
+    return std::ranges::count(entries_, public_key, &Entry::public_key) > 0;
+  }
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
 
   /// Checks the key, its prefix and the signature. The error is kUntrusted and says which check failed.

@@ -7,6 +7,7 @@
 #include "names/directory_service.hpp"
 #include "names/name_directory.hpp"
 #include "names/origin_log.hpp"
+#include "names/orphaned_records.hpp"
 #include "names/record_exchange.hpp"
 #include "routing/trust_exchange.hpp"
 
@@ -35,6 +36,7 @@ class RoutingAgent::Implementation final : public FaceListener {
                     origins_, make_sender(), queries_),
         record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
+        orphans_(catalog_, routes_, neighbors_.get_neighbors(), barrier_, make_sender()),
         prover_(routes_, origins_, queries_),
         directory_(catalog_, routes_, queries_, barrier_, prover_),
         directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
@@ -85,6 +87,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   [[nodiscard]] bool is_neighbor(FaceId face_id) const {
     return neighbors_.get_neighbors().contains(face_id);
   }
+  [[nodiscard]] bool is_router() const { return faces_->get_options().role == Role::kRouter; }
   void schedule_poll() { deadline_ = TimePoint::min(); }
 
   void invalidate_neighbors() {
@@ -140,12 +143,19 @@ class RoutingAgent::Implementation final : public FaceListener {
       handle_query(face_id, std::move(*query));
     } else if (auto* answer = std::get_if<CatalogAnswer>(&message)) {
       if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
-    } else if (auto& record = std::get<NameRecord>(message);
-               catalog_.get_trust_store().verify_record(record, RecordStage::kCommitted)) {
-      if (!catalog_.get_records(record.get_name()).has_replaced_lost_record(record))
-        received_records_.push_back(std::make_shared<const NameRecord>(std::move(record)));
     } else {
+      handle_report(std::make_shared<const NameRecord>(std::move(std::get<NameRecord>(message))));
+    }
+  }
+
+  void handle_report(const RecordPointer& record) {
+    if (catalog_.get_records(record->get_name()).covers_record(*record)) return;
+    if (!catalog_.get_trust_store().verify_record(*record, RecordStage::kCommitted)) {
       ++invalid_message_count_;
+    } else if (is_router()) {
+      orphans_.forward_report(record);
+    } else {
+      delegate_->handle_reported_record(record);
     }
   }
 
@@ -155,8 +165,6 @@ class RoutingAgent::Implementation final : public FaceListener {
     } else if ((answer.query.query_id & kProofQueryFlag) != 0) {
       prover_.handle_answer(answer);
     } else {
-      if (faces_->get_options().role == Role::kRouter)
-        catalog_.raise_restore_epoch(get_epoch(answer.status.max_round));
       barrier_.handle_answer(answer);
     }
   }
@@ -193,52 +201,6 @@ class RoutingAgent::Implementation final : public FaceListener {
     schedule_poll();
   }
 
-  /// A router can be the only reachable node that knows a record, which a stale origin must learn.
-  void send_orphaned_records() {
-    if (faces_->get_options().role != Role::kRouter || routes_.list_remote_origins() == checked_origin_ids_)
-      return;
-    checked_origin_ids_.clear();
-    if (!rankcast::is_catalog_synchronized(catalog_, routes_)) return;
-    checked_origin_ids_ = routes_.list_remote_origins();
-    send_to_origins(catalog_.list_records_missing_from(checked_origin_ids_));
-  }
-
-  void send_to_origins(const std::vector<RecordPointer>& records) {
-    for (const RecordPointer& record : records) {
-      for (const auto& [face_id, neighbor] : neighbors_.get_neighbors()) {
-        if (neighbor.role == Role::kOrigin) send_message(face_id, *record);
-      }
-    }
-  }
-
-  /// The answers of a read show the time of the last restore, with which the catalog drops lost records.
-  void query_restore_epoch(TimePoint now) {
-    if (faces_->get_options().role != Role::kRouter) return;
-    std::vector<NodeId> origin_ids = catalog_.has_all_voters() ? checked_origin_ids_ : std::vector<NodeId>();
-    if (std::exchange(queried_origin_ids_, origin_ids) == origin_ids || origin_ids.empty() ||
-        catalog_.list_records_missing_from(origin_ids).empty())
-      return;
-    barrier_.start_read(now, "",
-                        [this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
-                          if (is_last) drop_orphaned_records(reports);
-                          return is_last;
-                        });
-  }
-
-  /// A router without a neighboring origin cannot return a lost record, and no origin would ever confirm it.
-  void drop_orphaned_records(std::span<const OriginReport> reports) {
-    std::vector<NodeId> origin_ids;
-    for (const OriginReport& report : reports) {
-      if (report.status.state == VoterState::kCurrent) origin_ids.push_back(report.origin_id);
-    }
-    const auto is_origin = [](const auto& item) { return item.second.role == Role::kOrigin; };
-    if (origin_ids.size() < get_origin_count(reports) ||
-        std::ranges::any_of(neighbors_.get_neighbors(), is_origin))
-      return;
-    catalog_.drop_records_missing_from(origin_ids);
-    schedule_poll();
-  }
-
   [[nodiscard]] bool is_catalog_current() const {
     return rankcast::is_catalog_synchronized(catalog_, routes_) &&
            std::ranges::any_of(catalog_.list_logs(), [&](NodeId origin_id) {
@@ -268,23 +230,22 @@ class RoutingAgent::Implementation final : public FaceListener {
     const bool have_routes_changed = routes_.update_routes(now);
     peer_group_.update_members();
     if (have_routes_changed) directory_.handle_routes_changed(now);
-    send_orphaned_records();
+    if (is_router()) orphans_.report_records();
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
                           queries_.poll(now)});
-    if (faces_->get_options().role == Role::kRouter)
-      deadline_ = std::min(deadline_, record_exchange_.poll(now));
+    if (is_router()) deadline_ = std::min(deadline_, record_exchange_.poll(now));
     if (catalog_.has_unlogged_names() && is_catalog_current() &&
         rankcast::has_loaded_read_quorum(catalog_, routes_))
       catalog_.remove_unlogged_names();
-    query_restore_epoch(now);
-    send_to_origins(catalog_.take_dropped_records());
+    if (is_router()) orphans_.drop_lost_records(now);
 
     // From here on, callbacks can call schedule_poll().
     for (const NodeRevocation& revocation : trust_.take_received_revocations())
       delegate_->handle_node_revoked(revocation);
     report_records(now);
     const TimePoint barrier_deadline = barrier_.poll(now);
+    if (catalog_.has_changed_names()) schedule_poll();
     deadline_ = std::min({deadline_, barrier_deadline, prover_.poll(now)});
     for (const ContentId& content_id : catalog_.take_revoked_contents())
       delegate_->handle_content_revoked(now, content_id);
@@ -296,13 +257,13 @@ class RoutingAgent::Implementation final : public FaceListener {
   }
 
   void report_records(TimePoint now) {
+    std::vector<RecordPointer> records;
     for (const std::string& name : catalog_.take_changed_names()) {
       directory_.handle_name_changed(now, name);
-      std::ranges::copy(catalog_.get_records(name).get_records(), std::back_inserter(received_records_));
+      std::ranges::copy(catalog_.get_records(name).get_records(), std::back_inserter(records));
     }
     directory_.confirm_later_records();
-    for (const RecordPointer& record : std::exchange(received_records_, {}))
-      delegate_->handle_record(now, record);
+    for (const RecordPointer& record : records) delegate_->handle_record(now, record);
   }
 
   void collect_metrics(MetricList& metrics) const {
@@ -355,13 +316,11 @@ class RoutingAgent::Implementation final : public FaceListener {
   CatalogReplicator replicator_;
   RecordExchange record_exchange_;
   ReadBarrier barrier_;
+  OrphanedRecords orphans_;
   DenialProver prover_;
   NameDirectory directory_;
   DirectoryService directory_service_;
   std::unique_ptr<OriginLog> origin_log_;
-  std::vector<RecordPointer> received_records_;
-  std::vector<NodeId> checked_origin_ids_;  ///< The reachable origins at the last send_orphaned_records().
-  std::vector<NodeId> queried_origin_ids_;  ///< The same for query_restore_epoch().
   TimePoint discovery_end_time_ = kNoDeadline;        ///< Set by the first poll().
   std::pair<uint64_t, bool> reported_catalog_state_;  ///< The revision, and whether a log is loading.
   TimePoint deadline_ = TimePoint::min();

@@ -15,8 +15,8 @@ namespace rankcast {
 
 using VoteResultSender = std::function<void(const VoteResult&)>;
 
-/// Callbacks may call the agent. Those for votes run when their message arrives, and the others inside
-/// poll().
+/// Callbacks may call the agent. Those for votes and reports run when their message arrives, and the others
+/// inside poll().
 class RoutingDelegate {
  public:
   virtual ~RoutingDelegate() = default;
@@ -27,6 +27,9 @@ class RoutingDelegate {
   /// A committed record with valid signatures has arrived, or the trust in it may have changed. Calls may
   /// repeat.
   virtual void handle_record(TimePoint /*now*/, const RecordPointer& /*record*/) {}
+
+  /// A router has reported a record with a trusted signature that the catalog lacks; see OrphanedRecords.
+  virtual void handle_reported_record(const RecordPointer& /*record*/) {}
 
   /// A publisher has sent a request to this origin. `send_result` may run later, while the agent exists. The
   /// answer also carries the origin's entries for `name` at that time.

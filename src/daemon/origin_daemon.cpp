@@ -3,7 +3,6 @@
 #include <sys/utsname.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "daemon/daemon_runner.hpp"
 #include "io/native_address.hpp"
@@ -13,28 +12,12 @@
 namespace rankcast {
 namespace {
 
-/// An epoch that is further ahead comes from a wrong clock.
-constexpr Duration kMaxEpochWait = 5s;
-
-/// The next restore takes its epoch from the clock, and must exceed `epoch`. That can be ahead of the clock,
-/// because each origin that catches up without a read quorum raises it.
-void wait_for_epoch_end(uint64_t epoch) {
-  const uint64_t end_time_us = (epoch + 1) * 1'000'000;
-  const uint64_t now_us = get_unix_timestamp();
-  if (now_us < end_time_us && end_time_us - now_us <= static_cast<uint64_t>(kMaxEpochWait / 1us))
-    std::this_thread::sleep_for(std::chrono::microseconds(end_time_us - now_us));
-}
-
 class OriginService final : public DaemonService {
  public:
-  OriginService(std::unique_ptr<OriginNode> origin, uint64_t& last_epoch)
-      : origin_(std::move(origin)), last_epoch_(&last_epoch) {}
+  explicit OriginService(std::unique_ptr<OriginNode> origin) : origin_(std::move(origin)) {}
 
   Node& get_node(size_t /*worker_index*/) override { return *origin_; }
-  void shut_down(size_t /*worker_index*/) override {
-    *last_epoch_ = origin_->get_round_epoch();
-    origin_->shut_down();
-  }
+  void shut_down(size_t /*worker_index*/) override { origin_->shut_down(); }
   void set_peers(const std::vector<SocketAddress>& peers, size_t unresolved_count) override {
     origin_->set_peers(peers, unresolved_count);
   }
@@ -52,7 +35,6 @@ class OriginService final : public DaemonService {
 
  private:
   std::unique_ptr<OriginNode> origin_;
-  uint64_t* last_epoch_;
 };
 
 /// A wildcard address is the same on every origin, so the host name replaces it.
@@ -62,7 +44,7 @@ std::string make_label(const SocketAddress& listen_address) {
   return fmt::format("{}:{}", system.nodename, listen_address.port);
 }
 
-Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& context, uint64_t& last_epoch) {
+Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& context) {
   OriginOptions options = context.config.origin;
   options.faces = context.faces;
   options.trust_store = context.config.trust_store;
@@ -72,18 +54,13 @@ Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& conte
   Result<std::unique_ptr<OriginNode>> origin =
       OriginNode::open(std::move(options), context.file_system, context.executor);
   RANKCAST_RETURN_IF_ERROR(origin);
-  return std::make_unique<OriginService>(std::move(*origin), last_epoch);
+  return std::make_unique<OriginService>(std::move(*origin));
 }
 
 }  // namespace
 
 Result<> run_origin_daemon(const DaemonArguments& arguments) {
-  uint64_t last_epoch = 0;
-  Result<> result = run_daemon(Role::kOrigin, arguments, [&last_epoch](const DaemonContext& context) {
-    return create_service(context, last_epoch);
-  });
-  wait_for_epoch_end(last_epoch);
-  return result;
+  return run_daemon(Role::kOrigin, arguments, create_service);
 }
 
 }  // namespace rankcast

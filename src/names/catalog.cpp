@@ -57,13 +57,6 @@ void Catalog::update_voters(const std::function<bool(NodeId)>& is_reachable) {
     ++revision_;
   }
   voters_.set_origins(std::move(origins));
-  for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
-}
-
-void Catalog::raise_restore_epoch(uint64_t epoch) {
-  if (epoch <= restore_epoch_) return;
-  restore_epoch_ = epoch;
-  for (auto name = names_.begin(); name != names_.end(); ++name) drop_lost_record(name);
 }
 
 LogState& Catalog::open_log(const KnownOrigin& origin) {
@@ -152,7 +145,6 @@ void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck c
   ++entry_count_;
   if (entry.ballot) return;
   add_record(name, entry.record);
-  drop_lost_record(name);
   ++revision_;
 }
 
@@ -164,7 +156,7 @@ void Catalog::add_unlogged_record(const NameRecord& record, SignatureCheck check
   CatalogEntry entry{.record = std::make_shared<const NameRecord>(
                          has_untrusted_number ? NameRecord{.change = record.change} : record)};
   const RecordSet& records = get_records(name);
-  if (records.covers_record(*entry.record) || records.has_replaced_lost_record(*entry.record) ||
+  if (records.covers_record(*entry.record) ||
       !trust_store_.is_key_trusted(entry.record->get_ordering_key(), name) || !intern_record(entry, check))
     return;
   add_record(names_.try_emplace(name).first, entry.record);
@@ -467,47 +459,22 @@ void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
     channels_by_target_.emplace(pointer->target.name, name->first);
 }
 
-void Catalog::drop_lost_record(NameMap::iterator name) {
-  const RecordPointer current = name->second.records.find_current_record();
-  const auto follows_loss = [&](const RecordPointer& record) {
-    return follows_loss_of(*record, *current) ||
-           (voters_.is_complete() && may_follow_loss_of(*record, *current, restore_epoch_));
-  };
-  const auto get_record = [](const StoredEntry& stored) { return stored.entry.record; };
-  if (!current || std::ranges::none_of(name->second.entries, follows_loss, get_record)) return;
-  // While an origin is down, its log from before the restore is not retired.
+void Catalog::drop_record(const NameRecord& record, std::span<const NodeId> origin_ids) {
+  const auto name = names_.find(record.get_name());
+  if (name == names_.end()) return;
   RecordSet logged_records;
   for (const auto& [origin_id, entry] : name->second.entries) {
-    if (!entry.ballot && !voters_.is_unreachable(origin_id)) logged_records.add_record(entry.record);
+    if (!entry.ballot && std::ranges::count(origin_ids, origin_id) > 0)
+      logged_records.add_record(entry.record);
   }
-  if (std::ranges::none_of(logged_records.get_records(), follows_loss)) return;
-  if (!logged_records.has_replaced_lost_record(*current)) dropped_records_.push_back(current);
-  replace_records(name, logged_records);
-}
-
-void Catalog::drop_records_missing_from(std::span<const NodeId> origin_ids) {
-  for (const RecordPointer& record : list_records_missing_from(origin_ids)) {
-    const auto name = names_.find(record->get_name());
-    RecordSet logged_records;
-    for (const auto& [origin_id, entry] : name->second.entries) {
-      if (!entry.ballot && std::ranges::count(origin_ids, origin_id) > 0)
-        logged_records.add_record(entry.record);
-    }
-    // A release cannot be undone.
-    const auto logged = logged_records.find_manifest(record->get_reference());
-    const bool is_release = logged && logged->is_embargoed() && record->get_manifest() != nullptr &&
-                            !record->get_manifest()->is_embargoed();
-    if (get_epoch(record->sequence_number) < restore_epoch_ && logged_records.find_current_record() &&
-        !is_release)
-      replace_records(name, logged_records);
-  }
-}
-
-void Catalog::replace_records(NameMap::iterator name, const RecordSet& records) {
+  const auto is_dropped = [&](const RecordPointer& current) { return *current == record; };
+  if (logged_records.covers_record(record) ||
+      std::ranges::none_of(name->second.records.get_records(), is_dropped))
+    return;
   note_change(name);
   remove_from_indexes(name);
   name->second.records = {};
-  for (const RecordPointer& record : records.get_records()) add_record(name, record);
+  for (const RecordPointer& logged_record : logged_records.get_records()) add_record(name, logged_record);
   ++revision_;
 }
 

@@ -53,15 +53,6 @@ class Catalog {
   void update_voters(const std::function<bool(NodeId)>& is_reachable);
   [[nodiscard]] bool is_origin_retired(NodeId origin_id) const { return voters_.is_retired(origin_id); }
 
-  [[nodiscard]] bool has_all_voters() const { return voters_.is_complete(); }
-
-  /// Takes the epoch of an origin's VoterStatus::max_round, which is the time of the last restore.
-  void raise_restore_epoch(uint64_t epoch);
-
-  /// Returns the records that the restore epoch has made this catalog forget since the last call. Only the
-  /// origins know whether the name has been changed since the restore, so they must be offered each one.
-  std::vector<RecordPointer> take_dropped_records() { return std::exchange(dropped_records_, {}); }
-
   /// Creates the log if it does not exist.
   LogState& open_log(const KnownOrigin& origin);
   void remove_log(NodeId origin_id);
@@ -104,6 +95,7 @@ class Catalog {
 
   /// Returns the names whose current records, or the trust in them, have changed since the last call.
   std::set<std::string> take_changed_names() { return std::exchange(changed_names_, {}); }
+  [[nodiscard]] bool has_changed_names() const { return !changed_names_.empty(); }
 
   /// Returns the contents that have lost their last trusted manifest since the last call, by a withdrawal or
   /// a change of trust. The expiry of an unreachable origin's log revokes nothing.
@@ -126,9 +118,8 @@ class Catalog {
   [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
       std::span<const NodeId> origin_ids) const;
 
-  /// Replaces each of those records that precedes the last restore, except a release, by the records of these
-  /// logs, if any.
-  void drop_records_missing_from(std::span<const NodeId> origin_ids);
+  /// If `record` is current, replaces it by the records that the logs of `origin_ids` have for its name.
+  void drop_record(const NameRecord& record, std::span<const NodeId> origin_ids);
 
   /// Returns the version at which the log of `origin_id` has a record with the name's current sequence
   /// number.
@@ -219,10 +210,6 @@ class Catalog {
   /// Replaces the record of `entry` by an equal one that is stored. Returns false if it is invalid.
   bool intern_record(CatalogEntry& entry, SignatureCheck check);
   void add_record(NameMap::iterator name, const RecordPointer& record);
-
-  /// Forgets a record that only unreachable origins have, if the others have one that follows its loss.
-  void drop_lost_record(NameMap::iterator name);
-  void replace_records(NameMap::iterator name, const RecordSet& records);
   void remove_from_indexes(NameMap::iterator name);
 
   static bool has_untrusted_entry(const NameState& name);
@@ -240,10 +227,8 @@ class Catalog {
   VoterSet voters_;
   std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;
-  std::vector<RecordPointer> dropped_records_;
   size_t entry_count_ = 0;
   uint64_t revision_ = 0;
-  uint64_t restore_epoch_ = 0;
   bool has_unlogged_names_ = false;
   Counters counters_;
 };

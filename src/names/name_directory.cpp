@@ -210,7 +210,8 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
 DirectoryReply NameDirectory::make_listing_reply(const OpenRequest& open,
                                                  std::span<const OriginReport> reports) const {
   DirectoryReply reply = count_confirmations(open.request, reports);
-  if (reply.confirmation_count == 0 && (reports.empty() || reply.origin_count > 0)) {
+  // Origins that wait for a recovery confirm nothing, but all of their logs have whatever can be known.
+  if (reply.confirmation_count == 0 && (reports.empty() || reports.size() < reply.origin_count)) {
     reply.status = DirectoryStatus::kUnconfirmed;
     return reply;
   }

@@ -26,6 +26,15 @@ size_t get_origin_count(std::span<const OriginReport> reports) {
   return origin_count;
 }
 
+std::optional<uint64_t> get_median_time(std::span<const OriginReport> reports) {
+  std::vector<uint64_t> times;
+  for (const OriginReport& report : reports) {
+    if (report.status.unix_time > 0) times.push_back(report.status.unix_time);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? std::nullopt : std::optional(times[times.size() / 2]);
+}
+
 bool has_read_quorum(std::span<const OriginReport> reports) {
   const auto current_count = std::ranges::count(
       reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; });

@@ -19,6 +19,9 @@ void add_report(std::vector<OriginReport>& reports, const OriginReport& report);
 /// Returns the highest count that any origin reports, or the number of reports if that is higher.
 size_t get_origin_count(std::span<const OriginReport> reports);
 
+/// Returns the median of the reported Unix times in microseconds, so that one wrong clock decides no epoch.
+std::optional<uint64_t> get_median_time(std::span<const OriginReport> reports);
+
 /// Returns whether a read quorum of `reports` is from origins that have caught up.
 bool has_read_quorum(std::span<const OriginReport> reports);
 

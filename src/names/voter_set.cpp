@@ -29,13 +29,7 @@ void VoterSet::set_origins(std::vector<Origin> origins) {
       count_stores([](const Origin& origin) { return origin.is_reachable && origin.is_current; });
   // While no reachable origin has --origin-count, the count only rises.
   origin_count_ = configured_count > 0 ? configured_count : std::max(origin_count_, running_count);
-  is_complete_ = running_count > 0 && running_count >= origin_count_;
-  if (is_complete_) retired_ids_ = std::move(unreachable_ids);
-}
-
-bool VoterSet::is_unreachable(NodeId origin_id) const {
-  const auto origin = std::ranges::find(origins_, origin_id, &Origin::origin_id);
-  return origin != origins_.end() && !origin->is_reachable;
+  if (running_count > 0 && running_count >= origin_count_) retired_ids_ = std::move(unreachable_ids);
 }
 
 bool VoterSet::is_majority(const std::set<NodeId>& origin_ids, const std::set<NodeId>& other_ids) const {

@@ -30,11 +30,7 @@ class VoterSet {
                                  const std::set<NodeId>& other_ids = {}) const;
 
   /// Returns whether a complete set of other origins has been running since this one became unreachable.
-  [[nodiscard]] bool is_unreachable(NodeId origin_id) const;
   [[nodiscard]] bool is_retired(NodeId origin_id) const { return retired_ids_.contains(origin_id); }
-
-  /// Returns whether as many origins as the network has are reachable and have caught up.
-  [[nodiscard]] bool is_complete() const { return is_complete_; }
 
  private:
   template <class Predicate>
@@ -43,7 +39,6 @@ class VoterSet {
   std::vector<Origin> origins_;
   std::set<NodeId> retired_ids_;
   size_t origin_count_ = 0;
-  bool is_complete_ = false;
 };
 
 }  // namespace rankcast

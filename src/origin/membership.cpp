@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "content/migrated_records.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -15,16 +17,6 @@ constexpr uint64_t kWitnessedVersion = 1;
 
 MemberId get_member_id(const OriginReport& report) {
   return report.status.member_ids.empty() ? MemberId{} : report.status.member_ids.front();
-}
-
-/// Returns the median of the reported clocks, so that one wrong clock gives no origin an epoch of its own.
-uint64_t get_median_time(std::span<const OriginReport> reports, uint64_t own_time) {
-  std::vector<uint64_t> times;
-  for (const OriginReport& report : reports) {
-    if (report.status.unix_time > 0) times.push_back(report.status.unix_time);
-  }
-  std::ranges::sort(times);
-  return times.empty() ? own_time : times[times.size() / 2];
 }
 
 }  // namespace
@@ -44,11 +36,12 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   }
   durable_round_ = record_.max_round;
   is_new_store_ &= record_.max_round == 0;
+  is_original_store_ =
+      record_.fingerprint == fingerprint_ || record_.fingerprint == compute_sha256(fingerprint_);
   if (record_.fingerprint && (record_.fingerprint != fingerprint_ || !loaded.lost_files.empty())) {
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
   }
-  loaded_member_ids_ = record_.member_ids;
   const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
   previous_origin_count_ = record_.origin_count;
@@ -78,6 +71,7 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
     phase_ = Phase::kStoringMembership;
     writer_->remove_lost_files();
     record_.fingerprint = fingerprint_;
+    is_original_store_ = true;
     record_.max_round = std::max<uint64_t>(record_.max_round, 1);  // A copy of this store is not a new one.
     write_record();
   }
@@ -102,7 +96,7 @@ void Membership::start_read(TimePoint now, uint64_t unix_time) {
   next_read_time_ = now + kCatchUpRetryInterval;
   has_unregistered_origin_ = false;
   routing_->read_logs(now, [this, unix_time, initial_versions = get_loading_log_versions()](
-                               TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+                               TimePoint report_time, std::span<const OriginReport> reports, bool is_last) {
     // Waiting for every reachable origin also covers rollbacks that no fingerprint can detect.
     if (!is_last) return false;
     const bool has_missing_report = reports.size() <= routing_->list_remote_origins().size();
@@ -113,7 +107,7 @@ void Membership::start_read(TimePoint now, uint64_t unix_time) {
       return log.second > (initial == initial_versions.end() ? 0 : initial->second);
     };
     if (!has_missing_report || std::ranges::none_of(get_loading_log_versions(), is_arriving))
-      handle_reports(reports, unix_time);
+      handle_reports(report_time, reports, unix_time);
     return true;
   });
 }
@@ -138,7 +132,7 @@ void Membership::advance_replicated_version() {
   }
 }
 
-void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t unix_time) {
+void Membership::handle_reports(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time) {
   if (has_outdated_count(reports)) {
     spdlog::info("the intact origins count at most {} origins, which replaces the restored count of {}",
                  record_.configured_count, record_.origin_count);
@@ -160,7 +154,12 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
     return;
   }
   update_members(reports);
-  if (phase_ != Phase::kReadingLogs) return;
+  if (phase_ != Phase::kReadingLogs || is_catch_up_paused_) return;
+  decide_catch_up(now, reports, origin_count, unix_time);
+}
+
+void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
+                                 uint64_t unix_time) {
   if (record_.fingerprint && is_replaced(reports)) {
     spdlog::warn("another store has replaced this one, so it catches up like an empty one");
     record_.fingerprint.reset();
@@ -196,25 +195,47 @@ void Membership::handle_reports(std::span<const OriginReport> reports, uint64_t 
   // Either a report comes from every majority that has committed something, or no other store is left.
   const bool has_every_commit =
       reliable_count >= get_read_quorum(origin_count) || reports.size() == origin_count;
+  const bool had_to_recover = std::exchange(needs_recovery_, false);
   if (!has_every_commit || reports.size() < get_majority(origin_count)) {
     wait_reason_ =
         fmt::format("it reaches {} of {} origins, of which {} have an intact store and {} have caught up",
                     reports.size(), origin_count, intact_count, current_count);
     return;
   }
-  const uint64_t loaded_epoch = get_epoch(record_.max_round);
+  // An original store shows that not all have been restored, although it is damaged or counts as replaced.
+  if (intact_count == 0 && (is_original_store_ ? writer_->get_lost_file_count() > 0 && is_history_reported_
+                                               : has_voted_record())) {
+    needs_recovery_ = true;
+    wait_reason_ = "no origin has an intact store; run `rankcast recover-history`";
+    if (!had_to_recover) spdlog::warn("the origin serves, but accepts no change: {}", wait_reason_);
+    return;
+  }
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
   const size_t store_count = std::max(origin_count, previous_origin_count_);
-  if (count_reliable_stores(store_count) < get_read_quorum(store_count) && has_history(reports)) {
+  if (count_reliable_stores(store_count) >= get_read_quorum(store_count) || !has_history(reports) ||
+      skip_to_new_epoch(now, reports, unix_time))
+    store_logs(origin_count);
+}
+
+bool Membership::skip_to_new_epoch(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time) {
+  if (new_epoch_time_ == kNoDeadline) {
     spdlog::warn("too few stores are intact to show every committed change, so sequence numbers skip ahead");
-    // Publishers take the epoch from the round. No name changes often enough to overtake the clock.
-    const uint64_t restore_time = get_median_time(reports, unix_time);
-    record_.max_round = std::max(record_.max_round + kSlotsPerEpoch, restore_time - get_slot(restore_time));
+    new_epoch_ =
+        std::max(get_epoch(record_.max_round) + 1, get_median_time(reports).value_or(unix_time) / 1'000'000);
+    new_epoch_time_ = now + 1s;
   }
-  is_restored_with_others_ = !record_.fingerprint && get_epoch(record_.max_round) > loaded_epoch &&
-                             !has_known_quorum(reports, store_count);
-  store_logs(origin_count);
+  if (now < new_epoch_time_) return false;
+  // Publishers take the epoch from the round.
+  record_.max_round = std::max(record_.max_round, new_epoch_ * kSlotsPerEpoch);
+  return true;
+}
+
+void Membership::start_epoch(uint64_t epoch, size_t origin_count) {
+  spdlog::info("starting epoch {}", epoch);
+  record_.max_round = std::max(record_.max_round, epoch * kSlotsPerEpoch);
+  initial_round_ = std::max(initial_round_, epoch * kSlotsPerEpoch);
+  phase_ == Phase::kReadingLogs ? store_logs(origin_count) : write_record();
 }
 
 bool Membership::has_outdated_count(std::span<const OriginReport> reports) const {
@@ -230,12 +251,10 @@ bool Membership::has_outdated_count(std::span<const OriginReport> reports) const
   return intact_origin_count > 0 && intact_origin_count <= record_.configured_count;
 }
 
-bool Membership::has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const {
-  const auto known_count = std::ranges::count_if(reports, [this](const OriginReport& report) {
-    return report.origin_id != node_id_ && report.status.state >= VoterState::kIntact &&
-           std::ranges::count(loaded_member_ids_, get_member_id(report)) > 0;
-  });
-  return std::cmp_greater_equal(known_count, get_read_quorum(store_count));
+bool Membership::has_voted_record() const {
+  return is_history_reported_ ||
+         std::ranges::any_of(routing_->get_catalog().list_records(),
+                             [](const RecordPointer& record) { return !is_migrated(*record); });
 }
 
 bool Membership::is_unproven(const OriginReport& report) const {
@@ -252,7 +271,7 @@ bool Membership::has_history(std::span<const OriginReport> reports) const {
     return report.status.state == VoterState::kIncomplete && report.status.max_round > 0;
   };
   const Catalog& catalog = routing_->get_catalog();
-  return std::ranges::any_of(reports, is_restored) ||
+  return is_history_reported_ || std::ranges::any_of(reports, is_restored) ||
          std::ranges::any_of(catalog.list_names(), [&](const std::string& name) {
            return !catalog.get_records(name).get_records().empty();
          });
@@ -331,6 +350,7 @@ void Membership::reserve_round(uint64_t round) {
 
 void Membership::write_record() {
   MembershipRecord record = record_;
+  if (is_original_store_ && !record.fingerprint) record.fingerprint = compute_sha256(fingerprint_);
   // A restart before the end of the catch-up must see the lower count as a change again.
   if (phase_ < Phase::kStoringMembership && record.origin_count < previous_origin_count_) {
     record.origin_count = static_cast<uint16_t>(previous_origin_count_);
@@ -341,7 +361,8 @@ void Membership::write_record() {
 
 VoterStatus Membership::get_status() const {
   VoterState state = record_.fingerprint ? VoterState::kIntact : VoterState::kIncomplete;
-  if (!record_.fingerprint && is_new_store_ && routing_->get_catalog().get_name_count() == 0)
+  if (!record_.fingerprint && is_new_store_ && !is_history_reported_ &&
+      routing_->get_catalog().get_name_count() == 0)
     state = VoterState::kEmpty;
   if (phase_ == Phase::kCurrent) state = VoterState::kCurrent;
   const auto origin_count = static_cast<uint16_t>(record_.origin_count + (has_surplus_origin_ ? 1 : 0));

@@ -30,9 +30,18 @@ class Membership {
   /// Returns whether any origin may ever have caught up with too few reliable stores, which raises the epoch.
   [[nodiscard]] bool may_have_lost_changes() const { return get_epoch(record_.max_round) > 0; }
 
-  /// Returns whether the catch-up has shown that this store is a copy from before a loss of history, which
-  /// has also taken the other stores. A store that was moved, or restored alone, is none.
-  [[nodiscard]] bool is_restored_with_others() const { return is_restored_with_others_; }
+  /// Returns whether no store is intact, so that only start_epoch() can end the catch-up.
+  [[nodiscard]] bool needs_recovery() const { return needs_recovery_ && phase_ == Phase::kReadingLogs; }
+  [[nodiscard]] bool is_store_intact() const { return record_.fingerprint || phase_ != Phase::kReadingLogs; }
+
+  /// A router has a voted record, so the network is not a new one.
+  void mark_history_reported() { is_history_reported_ = true; }
+
+  /// While it is paused, the catch-up does not end by itself.
+  void set_catch_up_paused(bool is_paused) { is_catch_up_paused_ = is_paused; }
+
+  /// Ends the catch-up with the records that the store has. `origin_count` applies if no count is known.
+  void start_epoch(uint64_t epoch, size_t origin_count);
 
   /// Earlier runs of this origin may have promised any ballot up to this round.
   [[nodiscard]] uint64_t get_initial_round() const { return initial_round_; }
@@ -54,7 +63,9 @@ class Membership {
   /// Returns how far the incomplete log of each reachable origin has been copied.
   [[nodiscard]] std::map<NodeId, uint64_t> get_loading_log_versions() const;
   void advance_replicated_version();
-  void handle_reports(std::span<const OriginReport> reports, uint64_t unix_time);
+  void handle_reports(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time);
+  void decide_catch_up(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
+                       uint64_t unix_time);
 
   /// Returns whether the store looks intact, but may lack changes that its position has acknowledged.
   [[nodiscard]] bool is_unproven(const OriginReport& report) const;
@@ -66,8 +77,11 @@ class Membership {
   /// `reports` has any more. Without such a store, the further origin may only be down.
   [[nodiscard]] bool has_outdated_count(std::span<const OriginReport> reports) const;
 
-  /// Returns whether a read quorum of the other stores that this one knew at its start is still intact.
-  [[nodiscard]] bool has_known_quorum(std::span<const OriginReport> reports, size_t store_count) const;
+  [[nodiscard]] bool has_voted_record() const;
+
+  /// Raises the epoch to the origins' time. Returns false until that second has passed, so that the next loss
+  /// of history gets a higher epoch.
+  bool skip_to_new_epoch(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time);
 
   void update_members(std::span<const OriginReport> reports);
 
@@ -86,16 +100,23 @@ class Membership {
   Phase phase_ = Phase::kReadingLogs;
   WitnessProof witness_proof_;
   bool is_new_store_;
-  bool is_restored_with_others_ = false;
+
+  /// The store has caught up before, and is no copy. While it is not intact, it stores the hash of its
+  /// fingerprint.
+  bool is_original_store_ = false;
+  bool needs_recovery_ = false;
+  bool is_history_reported_ = false;
+  bool is_catch_up_paused_ = false;
   bool is_discovering_ = true;
   bool has_unregistered_origin_ = false;          ///< A read has not made every reachable origin a member.
   std::map<NodeId, MemberId> member_ids_by_run_;  ///< The runs of members that have reported.
   std::set<NodeId> replaced_run_ids_;  ///< Those that have left MembershipRecord::member_ids since.
   bool has_surplus_origin_ = false;    ///< One of those is reachable, and counts as a further origin.
-  std::vector<MemberId> loaded_member_ids_;
   size_t unresolved_peer_count_ = 0;
   size_t previous_origin_count_ = 0;  ///< Before --origin-count of this run was applied.
   uint16_t previous_configured_count_ = 0;
+  uint64_t new_epoch_ = 0;
+  TimePoint new_epoch_time_ = kNoDeadline;
   uint64_t initial_round_ = 0;
   uint64_t durable_round_ = 0;
   uint64_t replicated_version_ = 0;  ///< See VoterStatus.

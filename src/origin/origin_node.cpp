@@ -4,7 +4,7 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "origin/acceptor.hpp"
-#include "origin/lost_record_filter.hpp"
+#include "origin/publication_gate.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
 #include "origin/startup_verifier.hpp"
@@ -44,14 +44,11 @@ class OriginNode::Implementation final : public RoutingDelegate,
         writer_(store_, records, executor),
         revocations_(records, faces_, routing_, writer_),
         membership_(options_.faces.node_id, options_.origin_count, store_, records, routing_, writer_,
-                    [this] {
-                      lost_records_.handle_catch_up();
-                      acceptor_.adopt_pending_votes();
-                    }),
+                    [this] { acceptor_.adopt_pending_votes(); }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
-        lost_records_(records, routing_, membership_, writer_,
-                      [this](const RecordPointer& record) { store_record(record); }),
         inventory_(store_, executor, routing_, writer_, *this),
+        gate_(routing_, membership_, inventory_,
+              [this](const RecordPointer& record) { store_record(record); }),
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
         history_(records, writer_),
@@ -64,8 +61,10 @@ class OriginNode::Implementation final : public RoutingDelegate,
         verifier_(std::move(unverified_ids), store_, executor, inventory_, scrubber_),
         uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
                  replicator_, escrow_),
+        recovery_(store_.get_id(), faces_, routing_.get_catalog(), membership_, writer_, inventory_, escrow_,
+                  switches_, [this](const RecordPointer& record) { store_record(record); }),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
-                         switches_),
+                         switches_, recovery_),
         server_(faces_, executor, *this, cache_) {
     routing_.start_origin(
         {store_.get_id(), options_.origin_count, options_.label, escrow_.get_sealing_key()});
@@ -80,8 +79,13 @@ class OriginNode::Implementation final : public RoutingDelegate,
     replicator_.handle_routes_changed();
   }
 
-  void handle_record(TimePoint /*now*/, const RecordPointer& record) override {
-    lost_records_.handle_record(record);
+  void handle_record(TimePoint now, const RecordPointer& record) override {
+    gate_.handle_record(now, record);
+  }
+
+  void handle_reported_record(const RecordPointer& record) override {
+    releases_.take_published_key(*record);
+    recovery_.add_reported_record(record);
   }
 
   void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
@@ -181,7 +185,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   /// A backup can have the files of a content, and the records from after its unpublish. If changes may be
-  /// lost, a router can still return the record of such files.
+  /// lost, such files can be the last copy of a content, which only `purge` deletes.
   void remove_restored_orphans() {
     if (!may_have_orphans_ || membership_.get_status().state != VoterState::kCurrent) return;
     may_have_orphans_ = false;
@@ -206,8 +210,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   RevocationStore revocations_;
   Membership membership_;
   Acceptor acceptor_;
-  LostRecordFilter lost_records_;
   Inventory inventory_;
+  PublicationGate gate_;
   KeyEscrow escrow_;
   ReleaseScheduler releases_;
   ChannelHistory history_;
@@ -217,6 +221,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   Scrubber scrubber_;
   StartupVerifier verifier_;
   UploadService uploads_;
+  RecoveryService recovery_;
   PublishService publish_service_;
   GenerationServer server_;
   bool may_have_orphans_ = store_.get_record_files().has_unverified_content();
@@ -261,8 +266,9 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   const uint64_t unix_time = node.options_.get_unix_time(now);
   const TimePoint deadline =
       std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now, unix_time),
-                node.lost_records_.poll(now, unix_time), node.releases_.poll(now), node.switches_.poll(now)});
+                node.gate_.poll(now), node.releases_.poll(now), node.switches_.poll(now)});
   node.remove_restored_orphans();
+  node.recovery_.send_pending_answers(unix_time);
   node.publish_service_.start_pending_purges();
   return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),
                    node.replicator_.poll(now), node.transfers_.poll(now), node.poll_server(now),
@@ -297,10 +303,6 @@ void OriginNode::shut_down() { implementation_->faces_.close_all_faces(); }
 
 const FaceTable& OriginNode::get_faces() const { return implementation_->faces_; }
 
-uint64_t OriginNode::get_round_epoch() const {
-  return get_epoch(implementation_->membership_.get_status().max_round);
-}
-
 bool OriginNode::holds_content(const ContentId& content_id) const {
   return implementation_->inventory_.find_served_manifest(content_id) != nullptr;
 }
@@ -334,7 +336,7 @@ nlohmann::json OriginNode::get_status() const {
                      {"damaged_contents", damaged_contents}};
   const VoterStatus voter = node.membership_.get_status();
   const Result<> current = node.membership_.check_current();
-  status["voting"] = {{"state", to_string(voter.state)},
+  status["voting"] = {{"state", node.membership_.needs_recovery() ? "recovering" : to_string(voter.state)},
                       {"origin_count", voter.origin_count},
                       {"description", current ? "has caught up" : current.error().message}};
   status["transfers"] = node.transfers_.get_status();

@@ -37,9 +37,6 @@ class OriginNode final : public Node {
 
   [[nodiscard]] const FaceTable& get_faces() const;
 
-  /// Returns the epoch of the highest round, which a restore sets from the Unix time in seconds.
-  [[nodiscard]] uint64_t get_round_epoch() const;
-
   /// Returns whether the content is published, durable and served.
   [[nodiscard]] bool holds_content(const ContentId& content_id) const;
 

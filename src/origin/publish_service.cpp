@@ -21,7 +21,7 @@ PurgeReport measure_removals(const Store& store, const std::vector<Inventory::Re
 PublishService::PublishService(const Store& store, Executor& executor, FaceTable& faces,
                                const Membership& membership, Inventory& inventory, UploadService& uploads,
                                RevocationStore& revocations, const ChannelHistory& history,
-                               SwitchScheduler& switches)
+                               SwitchScheduler& switches, RecoveryService& recovery)
     : store_(&store),
       tasks_(executor),
       faces_(&faces),
@@ -30,13 +30,15 @@ PublishService::PublishService(const Store& store, Executor& executor, FaceTable
       uploads_(&uploads),
       revocations_(&revocations),
       history_(&history),
-      switches_(&switches) {
+      switches_(&switches),
+      recovery_(&recovery) {
   faces.add_listener(*this);
 }
 
 void PublishService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   pending_purges_.erase(face_id);
   uploads_->handle_face_down(face_id);
+  recovery_->handle_face_down(face_id);
 }
 
 void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
@@ -63,6 +65,12 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
   } else if (const auto* history = std::get_if<HistoryRequest>(request)) {
     send_history(face_id, history->channel_name);
     send_result({});
+  } else if (const auto* query = std::get_if<RecoveryQuery>(request)) {
+    recovery_->handle_query(face_id, *query);
+  } else if (const auto* recovered = std::get_if<RecoveredRecords>(request)) {
+    recovery_->store_records(face_id, *recovered);
+  } else if (const auto* start = std::get_if<EpochStart>(request)) {
+    recovery_->start_epoch(face_id, *start);
   } else {
     ++invalid_message_count_;
     result = make_error(ErrorCode::kOther, "the message is malformed or has an unsupported version");

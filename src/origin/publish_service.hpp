@@ -3,6 +3,7 @@
 
 #include "origin/channel_history.hpp"
 #include "origin/membership.hpp"
+#include "origin/recovery_service.hpp"
 #include "origin/revocation_store.hpp"
 #include "origin/switch_scheduler.hpp"
 #include "origin/upload_service.hpp"
@@ -14,7 +15,7 @@ class PublishService final : public FaceListener {
   /// Registers itself with `faces`.
   PublishService(const Store& store, Executor& executor, FaceTable& faces, const Membership& membership,
                  Inventory& inventory, UploadService& uploads, RevocationStore& revocations,
-                 const ChannelHistory& history, SwitchScheduler& switches);
+                 const ChannelHistory& history, SwitchScheduler& switches, RecoveryService& recovery);
 
   /// Call it after Membership::poll().
   void start_pending_purges();
@@ -36,6 +37,7 @@ class PublishService final : public FaceListener {
   RevocationStore* revocations_;
   const ChannelHistory* history_;
   SwitchScheduler* switches_;
+  RecoveryService* recovery_;
   std::map<FaceId, PurgeRequest> pending_purges_;
   uint64_t invalid_message_count_ = 0;
 };

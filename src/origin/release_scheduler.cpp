@@ -31,6 +31,16 @@ RecordPointer ReleaseScheduler::handle_record(const RecordPointer& record) {
   return attach_key_if_due(record, kImmediateRelease);
 }
 
+void ReleaseScheduler::take_published_key(const NameRecord& reported) {
+  const RecordPointer record = find_embargoed_record(reported.get_name());
+  if (!record || reported.get_manifest() == nullptr || record->get_reference() != reported.get_reference() ||
+      get_epoch(record->sequence_number) != get_epoch(reported.sequence_number))
+    return;
+  const std::optional<ReleaseKey> key = reported.get_manifest()->get_release_key();
+  if (key && record->get_manifest()->has_key_digest_of(*key))
+    inventory_->add_record(attach_key(*record, key));
+}
+
 TimePoint ReleaseScheduler::poll(TimePoint now) {
   if (now >= next_scan_time_) {
     std::erase_if(embargoed_names_, [this](const std::string& name) { return !find_embargoed_record(name); });

@@ -18,6 +18,9 @@ class ReleaseScheduler {
   /// if an earlier record of the publication has it.
   RecordPointer handle_record(const RecordPointer& record);
 
+  /// Releases the origin's own record if `reported`, a router's record of the same publication, has the key.
+  void take_published_key(const NameRecord& reported);
+
   /// Call it after RoutingAgent::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
   [[nodiscard]] size_t count_missing_keys() const;

@@ -53,6 +53,10 @@ bool apply_reply(const std::optional<PublishMessage>& parsed, OriginReplies& rep
     replies.history.push_back(entry->record);
   } else if (const auto* scheduled = std::get_if<ScheduledSwitch>(message)) {
     replies.scheduled_switch = scheduled->record;
+  } else if (const auto* row = std::get_if<RecoveryRow>(message)) {
+    replies.recovery_rows.push_back(*row);
+  } else if (const auto* page = std::get_if<RecoveryPage>(message)) {
+    replies.recovery_page = *page;
   } else if (const auto* confirmation = std::get_if<StoreConfirmation>(message)) {
     replies.store_id = confirmation->store_id;
     replies.is_confirmed = true;
@@ -79,6 +83,7 @@ OriginSessions::OriginSessions(FaceTable& faces, const std::vector<OriginEndpoin
 void OriginSessions::send_request(TimePoint now, const PublishMessage& request) {
   for (OriginSession& session : sessions_) {
     session.progress_time = now;
+    if (request_) session.replies = {};
     if (!session.has_ended()) send_publish_message(*faces_, session.face_id, request);
   }
   request_ = request;

@@ -22,6 +22,8 @@ struct OriginReplies {
   PurgeReport purge_report;
   std::vector<NameRecord> history;
   std::optional<NameRecord> scheduled_switch;
+  std::vector<RecoveryRow> recovery_rows;
+  RecoveryPage recovery_page;
   bool is_confirmed = false;
   std::optional<PublishRejection> rejection;
 };
@@ -42,7 +44,7 @@ class OriginSessions final : public FaceListener {
   /// Registers itself with `faces`, and opens a face to each origin.
   OriginSessions(FaceTable& faces, const std::vector<OriginEndpoint>& endpoints);
 
-  /// Call it at most once.
+  /// Call it again only after every origin has confirmed, whose replies it discards.
   void send_request(TimePoint now, const PublishMessage& request);
 
   /// Records that an origin has committed an operation that has no request.

@@ -10,6 +10,9 @@ constexpr Duration kMaxBallotBackoff = 2s;
 /// After a majority has the record, the other reachable origins have this long to apply it too.
 constexpr Duration kRemainingCommitTimeout = 1s;
 
+/// An epoch that is further ahead of the origins' time comes from a wrong clock.
+constexpr uint64_t kMaxEpochWaitSeconds = 3;
+
 /// Two such sets share two origins, so one wiped disk cannot start a second network with the origins that
 /// have never joined the first.
 size_t get_founder_quorum(size_t origin_count) { return (origin_count + 3) / 2; }
@@ -110,8 +113,8 @@ TimePoint Proposer::poll(TimePoint now) {
     reachable_origin_ids_ = std::move(origin_ids);
     max_backoff_ = {};
   }
-  // The first grant shows the record, which ends this phase without a repeat.
-  if (phase_ == Phase::kCommittingOnOthers && !must_commit_on_others()) start_commit();
+  // The grants end this phase without a repeat, because the next one sends the same request.
+  if (phase_ == Phase::kCommittingOnOthers && count_grants() >= get_quorum_size()) start_commit();
   if (!result_ && phase_ != Phase::kIdle)
     call_->has_quorum(get_quorum_size()) ? finish_call(now) : handle_refusals(now);
   if (result_ || (phase_ == Phase::kIdle && !is_enabled_)) return routing_deadline;
@@ -143,7 +146,7 @@ void Proposer::start_call(Phase phase, VoteRequest request) {
 void Proposer::start_ballot() {
   ++ballot_.round;
   prepared_origin_count_ = 0;
-  have_holders_accepted_ = false;
+  have_holders_accepted_ = is_commit_omitted_ = false;
   start_call(Phase::kPreparing,
              PrepareRequest{ballot_, derive_public_key(options_.private_key), founder_ids_});
 }
@@ -158,17 +161,15 @@ void Proposer::handle_refusals(TimePoint now) {
   bool is_outdated =
       phase_ == Phase::kAcceptingOnHolders && holder_ids_.size() < options_.required_holder_count;
   size_t untrusting_count = 0;
-  size_t grant_count = 0;
   for (const auto& [report, result] : call_->list_answers()) {
     if (result.outcome == VoteOutcome::kUntrusted) ++untrusting_count;
-    if (result.outcome == VoteOutcome::kGranted) ++grant_count;
     is_outdated |= result.outcome == VoteOutcome::kOutdated;
     if (result.outcome == VoteOutcome::kOutdated)
       ballot_.round = std::max(ballot_.round, result.promised_round);
   }
   // The next prepare shows whether the origins are split; see get_skipped_number().
   is_outdated |= options_.is_channel_set && phase_ == Phase::kAccepting && call_->have_all_answered() &&
-                 grant_count < get_quorum_size();
+                 count_grants() < get_quorum_size();
   const size_t origin_count = std::max(call_->get_origin_count(), options_.named_origin_count);
   if (untrusting_count >= get_read_quorum(origin_count)) {
     result_ = make_error(ErrorCode::kUntrusted, "not authorized: {}", describe_wait());
@@ -232,6 +233,13 @@ void Proposer::finish_prepare(TimePoint now) {
 }
 
 void Proposer::finish_accept() {
+  if (std::exchange(is_commit_omitted_, false)) {
+    uncommitted_record_ = std::make_shared<const NameRecord>(proposal_);
+    if (own_proposal_ && !is_slot_open(own_proposal_->sequence_number, proposal_.sequence_number))
+      own_proposal_.reset();
+    start_ballot();
+    return;
+  }
   if (is_retractable_ && retraction_reason_ && is_own_proposal(proposal_)) {
     retraction_reason_ = check_grants();
     if (!retraction_reason_) {
@@ -282,6 +290,15 @@ void Proposer::decide_foreign_vote(TimePoint now, const Vote& vote) {
     start_accept(make_cancellation(vote));
     return;
   }
+  if (has_vote_without_content()) {
+    // Its commit would publish a name without content if the command stopped before the withdrawal.
+    if (uncommitted_record_ && uncommitted_record_->sequence_number == vote.proposal.sequence_number &&
+        uncommitted_record_->change == vote.proposal.change) {
+      propose_change(now, 0, true);
+      return;
+    }
+    is_commit_omitted_ = true;
+  }
   // Completing a withdrawal breaks the same channels as proposing one.
   const Result<> result = is_foreign_withdrawal(vote.proposal) ? check_channels() : Result<>{};
   result ? start_accept(vote.proposal) : finish_read(now, result);
@@ -292,18 +309,22 @@ bool Proposer::discard_outdated_proposal() {
   const uint64_t sequence_number = records.get_sequence_number();
   if (!own_proposal_ || is_slot_open(own_proposal_->sequence_number, sequence_number)) return true;
   may_be_superseded_ |= may_follow_proposal(records, *own_proposal_);
-  has_withdrawal_passed_ |= has_withdrawal_passed(records, *own_proposal_);
+  // A recovery raises the epoch of every name, also of one that was never withdrawn.
+  has_withdrawal_passed_ |=
+      get_epoch(ballot_.round) == proposal_round_epoch_ && has_withdrawal_passed(records, *own_proposal_);
   if (is_own_proposal(*records.find_current_record())) {
     proposal_ = *own_proposal_;
     start_commit();
     return false;
   }
   own_proposal_.reset();
+  uncommitted_record_ = nullptr;
   return true;
 }
 
-void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
-  const RecordSet& records = get_records();
+void Proposer::propose_change(TimePoint now, uint64_t skipped_number, bool follows_uncommitted_record) {
+  if (!own_proposal_ && !follows_uncommitted_record) uncommitted_record_ = nullptr;
+  const RecordSet records = get_preceding_records();
   Result<NameChange> change = retraction_reason_.and_then([&] { return options_.choose_change(records); });
   if (change && !has_proposed()) change = check_channels().and_then([&] { return change; });
   const bool is_outcome_hidden = may_be_superseded_ && !(change && is_in_effect(*change, records));
@@ -320,17 +341,30 @@ void Proposer::propose_change(TimePoint now, uint64_t skipped_number) {
   } else if (holder_ids_.size() < options_.required_holder_count) {
     abandon_ballot(now);
   } else {
-    // An earlier ballot may have chosen the proposal, so its number must not change.
-    const uint64_t sequence_number =
-        own_proposal_ ? own_proposal_->sequence_number
-                      : records.choose_next_sequence_number(*change, get_epoch(ballot_.round));
-    // A neutral change after a skipped number would revert the switch.
-    is_retractable_ = (is_retractable_ || !own_proposal_) && skipped_number == 0;
-    const uint64_t skip_count =
-        skipped_number != 0 && get_slot(sequence_number) == get_slot(skipped_number) ? 1 : 0;
-    own_proposal_ = {sequence_number + skip_count, *change};
-    start_accept(*own_proposal_);
+    start_own_accept(now, records, *change, skipped_number);
   }
+}
+
+void Proposer::start_own_accept(TimePoint now, const RecordSet& records, const NameChange& change,
+                                uint64_t skipped_number) {
+  // An earlier ballot may have chosen the proposal, so its number must not change.
+  const uint64_t sequence_number =
+      own_proposal_ ? own_proposal_->sequence_number
+                    : records.choose_next_sequence_number(change, get_epoch(ballot_.round));
+  // The next recovery takes its epoch from the clock, and must exceed this one even if it is lost.
+  const uint64_t unix_seconds = get_median_time(call_->list_reports()).value_or(0) / 1'000'000;
+  if (const uint64_t epoch = get_epoch(sequence_number);
+      !own_proposal_ && epoch > unix_seconds && epoch <= unix_seconds + kMaxEpochWaitSeconds) {
+    abandon_ballot(now);
+    return;
+  }
+  // A neutral change after a skipped number would revert the switch.
+  is_retractable_ = (is_retractable_ || !own_proposal_) && skipped_number == 0;
+  const uint64_t skip_count =
+      skipped_number != 0 && get_slot(sequence_number) == get_slot(skipped_number) ? 1 : 0;
+  if (!own_proposal_) proposal_round_epoch_ = get_epoch(ballot_.round);
+  own_proposal_ = {sequence_number + skip_count, change};
+  start_accept(*own_proposal_);
 }
 
 bool Proposer::must_complete_vote() const {
@@ -456,9 +490,17 @@ bool Proposer::has_vote_without_target() const {
   return pending && conflicting_signature_ == get_signature(pending->proposal.change);
 }
 
+RecordSet Proposer::get_preceding_records() const {
+  if (!uncommitted_record_) return get_records();
+  RecordSet records;
+  records.add_record(uncommitted_record_);
+  return records;
+}
+
 NameRecord Proposer::make_neutral_record() const {
-  const NameChange change = make_neutral_change(options_.name, options_.private_key, get_records());
-  return {get_records().choose_next_sequence_number(change, get_epoch(ballot_.round)), change};
+  const RecordSet records = own_proposal_ ? get_preceding_records() : get_records();
+  const NameChange change = make_neutral_change(options_.name, options_.private_key, records);
+  return {records.choose_next_sequence_number(change, get_epoch(ballot_.round)), change};
 }
 
 NameRecord Proposer::make_cancellation(const Vote& vote) const {
@@ -480,17 +522,20 @@ bool Proposer::requires_all_origins() const {
                             std::ranges::none_of(call_->list_answers(), is_refusal));
 }
 
+size_t Proposer::count_grants() const {
+  return std::ranges::count(call_->list_answers(), VoteOutcome::kGranted,
+                            [](const QuorumCall::Answer& answer) { return answer.result.outcome; });
+}
+
 bool Proposer::are_all_origins_holders() const {
-  const auto is_grant = [](const QuorumCall::Answer& answer) {
-    return answer.result.outcome == VoteOutcome::kGranted;
-  };
-  return holder_ids_.size() >= get_origin_count() && std::ranges::all_of(call_->list_answers(), is_grant);
+  return holder_ids_.size() >= get_origin_count() && count_grants() == call_->list_answers().size();
 }
 
 size_t Proposer::get_quorum_size() const {
   if (requires_all_origins()) return call_->get_origin_count();
-  if (phase_ == Phase::kCommittingOnOthers) return 1;
   const size_t majority = get_majority(get_origin_count());
+  if (phase_ == Phase::kCommittingOnOthers)
+    return majority - std::min(majority, list_proposal_holders().size());
   if (phase_ != Phase::kAcceptingOnHolders) return majority;
   return std::max(options_.required_holder_count, are_all_origins_holders() ? majority : 0);
 }
@@ -507,14 +552,11 @@ std::vector<QuorumCall::Answer> Proposer::list_answers() const {
 std::string Proposer::describe_wait() const {
   const std::vector<QuorumCall::Answer> answers = list_answers();
   if (answers.empty()) return "a majority of the origins must vote, but none has answered";
-  size_t grant_count = 0;
+  const size_t grant_count = count_grants();
   std::string refusals;
   for (const auto& [report, result] : answers) {
-    if (result.outcome == VoteOutcome::kGranted) {
-      ++grant_count;
-    } else {
+    if (result.outcome != VoteOutcome::kGranted)
       refusals += fmt::format("\n  voter {}: {}", report.description.label, result.reason);
-    }
   }
   if (phase_ == Phase::kAcceptingOnHolders)
     return fmt::format("{} holders of the content must vote first, but {} voted{}", get_quorum_size(),

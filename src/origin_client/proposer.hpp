@@ -123,7 +123,12 @@ class Proposer final : private RoutingDelegate {
 
   /// Returns false if it has started to commit the own proposal, which another publisher has completed.
   bool discard_outdated_proposal();
-  void propose_change(TimePoint now, uint64_t skipped_number);
+  void propose_change(TimePoint now, uint64_t skipped_number, bool follows_uncommitted_record = false);
+  void start_own_accept(TimePoint now, const RecordSet& records, const NameChange& change,
+                        uint64_t skipped_number);
+
+  /// Returns the records that the own proposal follows.
+  [[nodiscard]] RecordSet get_preceding_records() const;
   [[nodiscard]] bool must_complete_vote() const;
 
   /// Returns the number of a due switch that a `channel set` leaves out, or 0. While an origin is
@@ -142,9 +147,8 @@ class Proposer final : private RoutingDelegate {
   void start_accept(const NameRecord& record);
   void start_commit(Phase phase = Phase::kCommitting);
 
-  /// A holder serves a new content once it has the record. If the holders are a minority, another origin must
-  /// have the record first. Otherwise the loss of their disks lets a later publisher cancel what a client has
-  /// fetched.
+  /// A holder serves a new content once it has the record. If the holders are a minority, the rest of a
+  /// majority must have the record first; see PublicationGate.
   [[nodiscard]] bool must_commit_on_others() const;
   [[nodiscard]] std::set<NodeId> list_proposal_holders() const;
   [[nodiscard]] std::vector<NodeId> list_called_origins() const;
@@ -177,6 +181,7 @@ class Proposer final : private RoutingDelegate {
     return std::max(prepared_origin_count_, call_->get_origin_count());
   }
   [[nodiscard]] size_t get_quorum_size() const;
+  [[nodiscard]] size_t count_grants() const;
   [[nodiscard]] bool is_own_proposal(const NameRecord& record) const;
 
   ProposerOptions options_;
@@ -197,6 +202,12 @@ class Proposer final : private RoutingDelegate {
   std::optional<Signature> conflicting_signature_;  ///< See has_vote_without_target().
   NameRecord proposal_;  ///< Of the running ballot. It can be one that another publisher has left unfinished.
   std::optional<NameRecord> own_proposal_;
+
+  /// A publish without content that a majority has accepted. A withdrawal takes the next slot without its
+  /// commit.
+  RecordPointer uncommitted_record_;
+  bool is_commit_omitted_ = false;     ///< The running accept is that of such a publish.
+  uint64_t proposal_round_epoch_ = 0;  ///< Of the first ballot with that proposal.
 
   /// Only the owner of a ballot commits its proposal. Until a commit has started or another ballot has the
   /// proposal, this publisher can therefore replace it by a neutral change.

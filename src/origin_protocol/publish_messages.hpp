@@ -8,6 +8,7 @@
 #include "content/sealed_key.hpp"
 #include "content/store_id.hpp"
 #include "identity/revocation.hpp"
+#include "origin_protocol/recovery_messages.hpp"
 
 namespace rankcast {
 
@@ -112,7 +113,8 @@ struct HistoryEntry {
 using PublishMessage =
     std::variant<PublishOffer, PublishDeferral, UploadProgress, UploadReceipt, StoreConfirmation,
                  PublishRejection, PurgeRequest, PurgeReport, DepositRequest, KeyDeposit, NodeRevocation,
-                 ScheduledSwitch, HistoryRequest, HistoryEntry>;
+                 ScheduledSwitch, HistoryRequest, HistoryEntry, RecoveryQuery, RecoveryRow, RecoveryPage,
+                 RecoveredRecords, EpochStart>;
 
 Bytes encode_publish_message(const PublishMessage& message);
 

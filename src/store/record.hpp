@@ -54,8 +54,7 @@ struct SwitchRecord {
   bool operator==(const SwitchRecord&) const = default;
 };
 
-/// Marks a manifest as one of the backup that a restore of the origins has returned to, although its slot is
-/// that of a later vote.
+/// Release 0.4.0 writes it after a restore. It has no effect.
 struct RestoredRecord {
   Signature signature{};  ///< Of the name record.
   bool operator==(const RestoredRecord&) const = default;

@@ -22,6 +22,7 @@ class RoutingNode final : public Node, public RoutingDelegate {
 
   void handle_routes_changed(TimePoint /*now*/) override { ++route_change_count; }
   void handle_record(TimePoint /*now*/, const RecordPointer& record) override { last_record = record; }
+  void handle_reported_record(const RecordPointer& record) override { reported_record = record; }
   void handle_content_revoked(TimePoint /*now*/, const ContentId& content_id) override {
     revoked_contents.push_back(content_id);
   }
@@ -33,6 +34,7 @@ class RoutingNode final : public Node, public RoutingDelegate {
   RoutingAgent agent;
   size_t route_change_count = 0;
   RecordPointer last_record;
+  RecordPointer reported_record;
   std::vector<ContentId> revoked_contents;
 };
 

@@ -248,7 +248,7 @@ TEST_F(RoutingAgentTest, UnreachableOriginIsAServiceErrorAndRevokesNothing) {
               ElementsAre(testing::Field(&ServiceError::reason, "no_route")));
 }
 
-TEST_F(RoutingAgentTest, ReturningOriginsLearnATombstoneWhoseHolderIsDown) {
+TEST_F(RoutingAgentTest, RouterKeepsAndReportsATombstoneWhoseHolderIsDown) {
   const HostId partitioned = add_holder_above(router);
   const HostId crashed = add_holder_above(router);
   run_for(1s);
@@ -263,12 +263,12 @@ TEST_F(RoutingAgentTest, ReturningOriginsLearnATombstoneWhoseHolderIsDown) {
   restart_node(crashed);
   announce_record(crashed, publication);
   EXPECT_FALSE(run_until([&] { return is_published(router); }, 2s));
-  EXPECT_THAT(get_node(crashed).last_record, testing::Pointee(*tombstone));
+  EXPECT_THAT(get_node(crashed).reported_record, testing::Pointee(*tombstone));
   stop_node(crashed);
   run_for(2s);
   reconnect_host(partitioned);
   run_for(2s);
-  EXPECT_THAT(get_node(partitioned).last_record, testing::Pointee(*tombstone));
+  EXPECT_THAT(get_node(partitioned).reported_record, testing::Pointee(*tombstone));
 }
 
 TEST_F(RoutingAgentTest, LaterManifestPublishesAnUnpublishedNameAgain) {

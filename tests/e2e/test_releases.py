@@ -178,6 +178,7 @@ def test_repeated_publish_restores_a_lost_release_key_without_its_base(studio):
         for key_path in origin.store_directory.glob("*/*.key"):
             key_path.unlink()
         origin.restart()
+    network.change_name("recover-history")  # A store with missing records looks restored.
     result = studio.change_name("release", second.name, expected_code=3)
     assert "no responding origin has its key" in result.stderr
     network.start_publish(second, "--base", first.name, "--embargo").wait_for_exit()

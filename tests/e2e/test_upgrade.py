@@ -53,6 +53,7 @@ def test_stores_keep_trees_aliases_channels_release_keys_and_revocations(upgrade
     assert upgraded.assert_serves_build("/game/stable", first, 2)["channel_version"] == 2
     assert first.get_status()["revoked_nodes"] == ["stolen"]
     second = upgraded.start_origin("origin1")
+    upgraded.change_name("recover-history")  # The stores are copies.
     upgraded.run_fetch("/game/1", second, expected_code=4)
     assert "2199-01-01" in upgraded.run_fetch("/game/next", second, expected_code=5).read_stderr()
     upgraded.change_name("release", "/game/3")

@@ -99,6 +99,15 @@ TEST_P(UnreachableVoterTest, UnpublishFreesTheNameWithAMajority) {
   EXPECT_THAT(cluster.publish_content(other_content, {0, 1}), is_success());
 }
 
+TEST_P(UnreachableVoterTest, UnpublishNeverCommitsTheVoteWithoutACopy) {
+  replace_disks({0, 1});
+  cluster.stop_origin(2);
+  for (const size_t index : {0, 1}) cluster.fail_record_writes(index, ".publication");
+  EXPECT_THAT(cluster.unpublish_name({kTestName}, {0, 1}), is_success());
+  cluster.restart_origin(2);
+  EXPECT_THAT(cluster.fetch_content(all_origins), has_error(ErrorCode::kNotFound, ""));
+}
+
 INSTANTIATE_TEST_SUITE_P(OriginCounts, UnreachableVoterTest, testing::Values(3, 4));
 
 bool is_listing_confirmed(OriginCluster& cluster) {

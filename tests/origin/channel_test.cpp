@@ -153,6 +153,7 @@ TEST_F(ChannelTest, VersionExceedsThoseThatARestoreOfAllOriginsHasLost) {
       cluster.get_origin(index).disk.copy_from(backups.at(index));
       cluster.restart_origin(index);
     }
+    ASSERT_THAT(cluster.recover_history(all_origins), is_success());
     router = add_router(all_origins);
     ASSERT_THAT(set_channel("/game/2"), is_success());
     EXPECT_EQ(resolve_name(kChannel, router, load_console_state()).value().name, "/game/2");

@@ -174,6 +174,17 @@ void HistoryFaults::corrupt_record(SimulatedFileSystem& disk) {
     EXPECT_THAT(disk.write_file(directory / file_name, Bytes(100)), is_success());
 }
 
+void HistoryFaults::restore_all_origins(const std::deque<SimulatedFileSystem>& backups) {
+  for (size_t index = 0; index < origins_.size(); ++index) {
+    cluster_->stop_origin(index);
+    cluster_->get_origin(index).disk.set_capacity(std::nullopt);
+    cluster_->get_origin(index).disk.copy_from(backups.at(index));
+    origins_[index].loss = DiskLoss::kDetectable;
+    origins_[index].backup.reset();
+  }
+  end_faults();
+}
+
 void HistoryFaults::end_faults() {
   side_bits_ = 0;
   for (size_t index = 0; index < origins_.size(); ++index) {

@@ -15,6 +15,9 @@ class HistoryFaults {
 
   /// Heals the network and the disks, and starts the origins that are down.
   void end_faults();
+
+  /// Ends the faults, and restarts each origin with its element of `backups`.
+  void restore_all_origins(const std::deque<SimulatedFileSystem>& backups);
   [[nodiscard]] size_t get_disk_loss_count() const { return disk_loss_count_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "tests/origin/history_simulation.hpp"
 
 #include <list>
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "forwarder/router.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr size_t kOperationCount = 50;
 constexpr size_t kMaxRunningOperations = 4;
+constexpr size_t kMaxRestoreCount = 3;
 constexpr int kContentCount = 5;
 constexpr Duration kCommandTimeout = 5s;
 
@@ -72,18 +74,24 @@ class HistorySimulation {
     }
   }
 
-  HistoryRun run_history() && {
+  HistoryRun run_history(size_t max_restore_count) && {
     Network& network = cluster_.get_network();
     const uint64_t fault_period = 3 + random_.sample_below(8);
-    for (size_t started_count = 0; started_count < kOperationCount || !running_.empty();) {
+    // A restore adds up to three operations.
+    for (size_t started_count = 3 * max_restore_count;
+         started_count < kOperationCount || !running_.empty();) {
       if (started_count < kOperationCount && running_.size() < kMaxRunningOperations) {
         ++started_count;
         start_random_operation();
       }
       if (random_.sample_below(fault_period) == 0) inject_fault();
+      if (restore_count_ < max_restore_count && random_.sample_below(12) == 0)
+        backups_.empty() ? back_up_origins() : restore_origins();
+      if (is_router_paused_ && random_.sample_below(8) == 0) resume_router();
       run_until_an_operation_ends(from_seconds(random_.sample_log_uniform(0.005, 2)));
     }
     faults_->end_faults();
+    if (is_router_paused_) resume_router();
     run_.disk_loss_count = faults_->get_disk_loss_count();
     network.run_for(12s);
     check_liveness();
@@ -132,9 +140,46 @@ class HistorySimulation {
   void inject_fault() {
     ++run_.fault_count;
     faults_->inject_fault();
-    // A router that keeps its catalog returns lost records to the origins, which would hide their loss.
-    if (random_.sample_below(4) == 0) return;
+    // A router that keeps its catalog would hide a loss of records, unless a restore is to expose it.
+    if (random_.sample_below(4) == 0 || !backups_.empty()) return;
     for (TestRouter& router : routers_) restart_router(router);
+  }
+
+  void back_up_origins() {
+    for (const size_t index : all_origins_)
+      backups_.emplace_back().copy_from(cluster_.get_origin(index).disk);
+  }
+
+  void restore_origins() {
+    Network& network = cluster_.get_network();
+    ++restore_count_;
+    if (!routers_.empty() && !std::exchange(is_router_paused_, true))
+      network.pause_node(routers_.front().host);
+    NameOperation restore{NameOperationKind::kRestore, NameOutcome::kSuccess, 0, network.get_elapsed_time()};
+    while (!running_.empty()) run_until_an_operation_ends(1s);
+    faults_->restore_all_origins(backups_);
+    if (!routers_.empty() && random_.sample_below(4) > 0) restart_router(routers_.back());
+    recover_history();
+    restore.end_time = network.get_elapsed_time();
+    run_.operations.push_back(restore);
+    if (!is_router_paused_ || random_.sample_below(2) == 0) return;
+    // Any change of the name would hide that the router returns a lost record.
+    for (const bool is_after_return : {false, true}) {
+      if (is_after_return) resume_router();
+      network.run_for(6s);
+      start_resolve();
+      while (!running_.empty()) run_until_an_operation_ends(1s);
+    }
+  }
+
+  void recover_history() {
+    if (const auto plan = cluster_.recover_history(all_origins_); !plan)
+      run_.liveness_error += plan.error().message;
+  }
+
+  void resume_router() {
+    is_router_paused_ = false;
+    cluster_.get_network().resume_node(routers_.front().host);
   }
 
   void start_random_operation() {
@@ -247,6 +292,15 @@ class HistorySimulation {
   }
 
   void check_liveness() {
+    // A write error and a power loss can make the last intact store look restored. That recovery may lose
+    // nothing.
+    if (std::ranges::all_of(all_origins_, [this](size_t index) {
+          const nlohmann::json state = cluster_.get_origin(index).node->get_status().at("voting").at("state");
+          return state != "current" && state != "intact";
+        })) {
+      ++run_.unplanned_recovery_count;
+      recover_history();
+    }
     // This precedes every command, because a command completes the vote that a killed one has left.
     if (!routers_.empty()) {
       start_resolve();
@@ -277,13 +331,20 @@ class HistorySimulation {
   std::optional<HistoryFaults> faults_;
   std::vector<TestRouter> routers_;
   std::list<RunningOperation> running_;
+  std::deque<SimulatedFileSystem> backups_;
+  size_t restore_count_ = 0;
+  bool is_router_paused_ = false;
   HistoryRun run_;
 };
 
 }  // namespace
 
 HistoryRun simulate_history(uint64_t seed, HistoryBug bug) {
-  return HistorySimulation(seed, bug).run_history();
+  return HistorySimulation(seed, bug).run_history(0);
+}
+
+HistoryRun simulate_history_with_restores(uint64_t seed) {
+  return HistorySimulation(seed, HistoryBug::kNone).run_history(kMaxRestoreCount);
 }
 
 }  // namespace rankcast::testbed

@@ -19,11 +19,15 @@ struct HistoryRun {
   size_t last_known_count = 0;  ///< Resolves that ended without a confirmation. They are not in `operations`.
   size_t fault_count = 0;
   size_t disk_loss_count = 0;
+  size_t unplanned_recovery_count = 0;
 
   /// Empty if, after the faults have ended, every operation is definite and every origin serves the name.
   std::string liveness_error;
 };
 
 HistoryRun simulate_history(uint64_t seed, HistoryBug bug = HistoryBug::kNone);
+
+/// The same with up to three restores of all origins from one backup, each of which a paused router misses.
+HistoryRun simulate_history_with_restores(uint64_t seed);
 
 }  // namespace rankcast::testbed

@@ -34,10 +34,24 @@ std::optional<int> apply_operation(const NameOperation& operation, int state) {
       if (state < 0) expected = NameOutcome::kNotFound;
       if (state >= 0 && state != operation.content_index) return std::nullopt;
       break;
+    case NameOperationKind::kRestore:
+      break;
   }
   if (operation.outcome == NameOutcome::kUnknown ? next_state == state : operation.outcome != expected)
     return std::nullopt;
   return next_state;
+}
+
+std::set<int> list_next_states(std::span<const NameOperation> operations, size_t index, int state) {
+  if (operations[index].kind != NameOperationKind::kRestore) {
+    const std::optional<int> next_state = apply_operation(operations[index], state);
+    return next_state ? std::set{*next_state} : std::set<int>();
+  }
+  std::set states{kNoRecord, kWithdrawn};
+  for (const NameOperation& earlier : operations.first(index)) {
+    if (earlier.kind == NameOperationKind::kPublish) states.insert(earlier.content_index);
+  }
+  return states;
 }
 
 /// Returns the indexes of the operations that can take effect after those in `applied_bits`, or nullopt if
@@ -78,24 +92,24 @@ bool is_linearizable(std::vector<NameOperation> operations) {
     if (!indexes) return true;
     for (const size_t index : *indexes) {
       Position next = queue.front();
-      const std::optional<int> next_state = apply_operation(operations[index], next.state);
-      if (!next_state) continue;
-      next.state = *next_state;
       (operations[index].outcome == NameOutcome::kUnknown ? next.unknown_bits : next.definite_bits) |=
           uint64_t{1} << index;
-      // A position that has used fewer operations of unknown outcome can do whatever this one can.
-      std::vector<uint64_t>& visited = visited_unknown_bits[{next.definite_bits, next.state}];
-      if (std::ranges::any_of(visited, [&](uint64_t bits) { return (bits & ~next.unknown_bits) == 0; }))
-        continue;
-      visited.push_back(next.unknown_bits);
-      queue.push_back(next);
+      for (const int next_state : list_next_states(operations, index, queue.front().state)) {
+        next.state = next_state;
+        // A position that has used fewer operations of unknown outcome can do whatever this one can.
+        std::vector<uint64_t>& visited = visited_unknown_bits[{next.definite_bits, next.state}];
+        if (std::ranges::any_of(visited, [&](uint64_t bits) { return (bits & ~next.unknown_bits) == 0; }))
+          continue;
+        visited.push_back(next.unknown_bits);
+        queue.push_back(next);
+      }
     }
   }
   return false;
 }
 
 std::string format_operations(std::span<const NameOperation> operations) {
-  constexpr std::array kKinds{"publish", "unpublish", "resolve"};
+  constexpr std::array kKinds{"publish", "unpublish", "resolve", "restore"};
   constexpr std::array kOutcomes{"success", "conflict", "not found", "unknown"};
   std::string text;
   for (const NameOperation& operation : operations) {

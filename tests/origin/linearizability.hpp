@@ -10,7 +10,15 @@
 
 namespace rankcast::testbed {
 
-enum class NameOperationKind : uint8_t { kPublish, kUnpublish, kResolve };
+enum class NameOperationKind : uint8_t {
+  kPublish,
+  kUnpublish,
+  kResolve,
+
+  /// All origins return to a backup, and recover. It can lose any earlier change, but only once: the name
+  /// gets one of its earlier states, which later operations must follow.
+  kRestore,
+};
 
 enum class NameOutcome : uint8_t {
   kSuccess,

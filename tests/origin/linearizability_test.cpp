@@ -33,6 +33,11 @@ TEST(LinearizabilityCheckerTest, DecidesHistoriesWithKnownAnswers) {
   EXPECT_FALSE(check_after_publish({{kUnpublish, kSuccess, 0, 2s, 7s},
                                     {kPublish, kSuccess, 1, 3s, 4s},
                                     {kResolve, kNotFound, 0, 8s, 9s}}));
+  // A restore can lose a change, which then stays lost.
+  EXPECT_TRUE(check_after_publish({{kRestore, kSuccess, 0, 2s, 3s}, {kResolve, kNotFound, 0, 4s, 5s}}));
+  EXPECT_FALSE(check_after_publish(
+      {{kRestore, kSuccess, 0, 2s, 3s}, {kResolve, kNotFound, 0, 4s, 5s}, {kResolve, kSuccess, 0, 6s, 7s}}));
+  EXPECT_FALSE(check_after_publish({{kRestore, kSuccess, 0, 2s, 3s}, {kResolve, kSuccess, 1, 4s, 5s}}));
 }
 
 class LinearizabilityTest : public testing::TestWithParam<uint64_t> {};
@@ -48,6 +53,7 @@ TEST_P(LinearizabilityTest, HoldsUnderClockSkewPartitionsAndLostDisks) {
     EXPECT_EQ(run.liveness_error, "");
     counts["faults"] += run.fault_count;
     counts["disk_losses"] += run.disk_loss_count;
+    counts["unplanned_recoveries"] += run.unplanned_recovery_count;
     counts["last_known_resolves"] += run.last_known_count;
     for (const NameOperation& operation : run.operations) {
       const char* change_key =
@@ -56,6 +62,17 @@ TEST_P(LinearizabilityTest, HoldsUnderClockSkewPartitionsAndLostDisks) {
     }
   }
   for (const auto& [key, count] : counts) RecordProperty(key, static_cast<int>(count));
+}
+
+TEST_P(LinearizabilityTest, HoldsAcrossRestoresOfAllOrigins) {
+  const uint64_t first_seed = get_environment_integer("RANKCAST_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + get_environment_integer("RANKCAST_SEED_COUNT", 48);
+  for (uint64_t seed = first_seed + GetParam(); seed < end_seed; seed += kShardCount) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const HistoryRun run = simulate_history_with_restores(seed);
+    EXPECT_TRUE(is_linearizable(run.operations)) << format_operations(run.operations);
+    EXPECT_EQ(run.liveness_error, "");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, LinearizabilityTest, testing::Range(uint64_t{0}, kShardCount));

@@ -7,7 +7,7 @@ namespace {
 constexpr uint64_t kLostTime = 5'000'000'000'000'000;
 constexpr uint64_t kPostponedTime = 6'000'000'000'000'000;
 
-/// All origins have been restored once, at the start of an hour.
+/// All origins have been restored once.
 class LostRecordTest : public testing::Test, public ReleaseFixture {
  protected:
   LostRecordTest() : ReleaseFixture(3) {}
@@ -43,7 +43,13 @@ class LostRecordTest : public testing::Test, public ReleaseFixture {
 
   void restore_stores() {
     for (const size_t index : all_origins) restore_store(index);
-    restart_origins(all_origins);
+    recover_origins();
+  }
+
+  void recover_origins() {
+    for (const size_t index : all_origins) cluster.restart_origin(index);
+    EXPECT_THAT(cluster.recover_history(all_origins), is_success());
+    network.run_for(1s);
   }
 
   void restart_origins(const OriginIndexes& indexes) {
@@ -142,8 +148,9 @@ TEST_F(LostRecordTest, LostUnpublishReturnsIfTheNameHasNotChanged) {
   ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
   network.run_for(1s);
   network.pause_node(router_host);
-  restore_stores();
+  for (const size_t index : all_origins) restore_store(index);
   start_origin_beside_router(2);
+  EXPECT_THAT(cluster.recover_history(all_origins), is_success());
   EXPECT_THAT(resolve_name(kTestName, add_router(all_origins), {EmbargoPolicy::kAccept}),
               has_error(ErrorCode::kNotFound, ""));
 }
@@ -177,7 +184,7 @@ TEST_F(LostRecordTest, PostponementSurvivesTheRestoreOfOneStore) {
   expect_release_time(kPostponedTime);
 }
 
-TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsAfterEveryStoreHasRestartedOrMoved) {
+TEST_F(LostRecordTest, SuccessorOfTheBackupStaysLostIfItsRouterReturnsAfterTheRecovery) {
   schedule_release(kLostTime - 1);
   back_up_stores();
   pause_router_after_schedules();
@@ -186,10 +193,10 @@ TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsAfterEveryStoreHasRestartedOrM
   restore_store(1);
   for (const size_t index : {1, 0, 2}) restart_origins({index});
   resume_router();
-  expect_release_time(kLostTime);
+  expect_release_time(kLostTime - 1);
 }
 
-TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsThroughTheOriginThatCatchesUpLast) {
+TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsThroughTheOnlyOriginThatARouterReaches) {
   network.stop_node(router_host);
   routers.clear();
   router_host = add_router({2});
@@ -197,12 +204,9 @@ TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsThroughTheOriginThatCatchesUpL
   back_up_stores();
   pause_router_after_schedules();
   for (const size_t index : all_origins) restore_store(index);
-  cluster.fail_record_writes(2, ".membership");
-  cluster.restart_origin(2);
-  restart_origins({0, 1});
-  cluster.get_origin(2).disk.set_fault_injector({});
-  restart_origins({2});
+  for (const size_t index : all_origins) cluster.restart_origin(index);
   resume_router();
+  recover_origins();
   expect_release_time(kLostTime);
 }
 
@@ -211,12 +215,10 @@ TEST_F(LostRecordTest, SuccessorOfTheBackupReturnsBeforeItsReleaseTimeTakesEffec
   back_up_stores();
   pause_router_after_schedules();
   for (const size_t index : all_origins) restore_store(index);
-  cluster.restart_origin(2);
-  resume_router();
-  // Only the store of the first origin keeps the postponement, which the others read before they release.
+  start_origin_beside_router(2);
+  EXPECT_THAT(cluster.recover_history(all_origins), is_success());
   network.stop_node(router_host);
   routers.clear();
-  restart_origins(all_origins);
   router_host = add_router(all_origins);
   expect_release_time(kLostTime);
 }

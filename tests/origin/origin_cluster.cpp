@@ -204,6 +204,16 @@ Result<> OriginCluster::unpublish_name(const ContentReference& reference, const 
   return {};
 }
 
+Result<std::optional<RecoveryPlan>> OriginCluster::recover_history(const OriginIndexes& indexes,
+                                                                   RecoveryOptions options) {
+  options.faces = make_face_options(Role::kPublisher);
+  options.origins = get_endpoints(indexes);
+  options.timeout = kOperationTimeout;
+  if (options.private_keys.empty()) options.private_keys = {kTestPrivateKey};
+  RecoveryNode node(std::move(options));
+  return run_command(node, indexes);
+}
+
 Result<OriginReplies> OriginCluster::send_store_request(size_t index, const PublishMessage& request) {
   StoreRequestNode node(
       {make_face_options(Role::kPublisher), get_endpoints({index}), request, kOperationTimeout});

@@ -10,6 +10,7 @@
 #include "origin/origin_node.hpp"
 #include "origin_client/name_change_node.hpp"
 #include "origin_client/publisher_node.hpp"
+#include "origin_client/recovery_node.hpp"
 #include "origin_client/store_request_node.hpp"
 #include "testbed/disk/simulated_file_system.hpp"
 #include "testbed/network/network.hpp"
@@ -99,6 +100,10 @@ class OriginCluster {
   Result<RecordSet> change_name(const NameChangeRequest& request, const OriginIndexes& indexes);
   Result<> unpublish_name(const ContentReference& reference, const OriginIndexes& indexes,
                           const PrivateKey& private_key = kTestPrivateKey);
+
+  /// Uses kTestPrivateKey unless `options` has keys.
+  Result<std::optional<RecoveryPlan>> recover_history(const OriginIndexes& indexes,
+                                                      RecoveryOptions options = {});
 
   /// Returns the replies of the origin.
   Result<OriginReplies> send_store_request(size_t index, const PublishMessage& request);

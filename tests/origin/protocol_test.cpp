@@ -103,7 +103,12 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       make_node_revocation(kTestNetworkKey, "edge-1"),
       ScheduledSwitch{{2, ChannelPointer{"/a/stable", get_reference(manifest)}}},
       HistoryRequest{"/a/stable"},
-      HistoryEntry{{1, manifest}}};
+      HistoryEntry{{1, manifest}},
+      RecoveryQuery{"/a", true},
+      RecoveryRow{RecordSource::kRouter, {1, manifest}, true, true},
+      RecoveryPage{"/b", true, 3, 4, 5},
+      RecoveredRecords{{{1, manifest}}},
+      EpochStart{6, 3, {{7}}, {8}}};
   for (const PublishMessage& message : messages) {
     Bytes bytes = encode_publish_message(message);
     EXPECT_EQ(bytes[1], &message - messages.data());

@@ -147,13 +147,15 @@ TEST_F(ReplicationTest, RecordWithTwoDamagedCopiesIsRestoredWithoutFetchingData)
   EXPECT_EQ(cluster.get_metric(0, "rankcast_store_unreadable_records"), 0);
 }
 
-TEST_F(ReplicationTest, RecordWithTwoDamagedCopiesIsRestoredFromARouter) {
+TEST_F(ReplicationTest, RecordWithTwoDamagedCopiesIsRecoveredFromARouter) {
   const HostId router_host = cluster.add_host({0});
   const auto router = cluster.start_router(router_host, {0}, make_trust_store());
   cluster.get_network().run_for(1s);
   cluster.stop_origin(1);
   for (const auto& path : record_paths) cluster.corrupt_file(0, path, 50);
   cluster.restart_origin(0);
+  cluster.wipe_origin(1);
+  EXPECT_THAT(cluster.recover_history({0, 1}), is_success());
   EXPECT_TRUE(cluster.serves_content({0}, content));
   cluster.get_network().stop_node(router_host);
 }

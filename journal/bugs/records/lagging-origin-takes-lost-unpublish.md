@@ -15,3 +15,5 @@ origins that catch up together differ by up to one epoch each. That would follow
 **Cost.** A cut-off origin keeps the ciphertext and the key of a cancelled build until it reaches a read quorum.
 
 **Tests.** The case, which is expected to fail, and `LostRecordTest` for a name under embargo.
+
+**Fixed later**, with [the explicit recovery](../../explicit-recovery.md).

@@ -15,3 +15,5 @@ protection against replays, and help only after exactly one lost change. A repea
 **Cost.** None.
 
 **Tests.** The case, which is expected to fail.
+
+**Fixed later**, with [the explicit recovery](../../explicit-recovery.md).

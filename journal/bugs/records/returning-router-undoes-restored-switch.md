@@ -12,3 +12,5 @@ Case `returning_router_undoes_restored_switch`, found by an independent model te
 **Fix.** Open. A repeated `channel set --at-release` after the restore avoids it. See also [restored-switch-blocks-installed-console.md](restored-switch-blocks-installed-console.md).
 
 **Tests.** The case, which is expected to fail.
+
+**Fixed later**, with [the explicit recovery](../../explicit-recovery.md).

@@ -12,3 +12,5 @@ install the lost target from its cache, and exit 0. The exit 3 of the earlier ca
 **Cost.** None.
 
 **Tests.** The case, which is expected to fail.
+
+**Fixed later**, with [the explicit recovery](../../explicit-recovery.md).

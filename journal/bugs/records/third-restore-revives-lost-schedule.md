@@ -12,3 +12,5 @@ restore that it follows would differ. That changes the signed format, which rele
 **Cost.** None.
 
 **Tests.** The case, which is expected to fail.
+
+**Fixed later**, with [the explicit recovery](../../explicit-recovery.md).

@@ -16,6 +16,7 @@ from operations import (
     stop_daemon,
     wait_until_ready,
 )
+from origin_support import recover_history
 
 STAGED_NAME = "/cilverne/starfall/2.0"
 
@@ -49,6 +50,7 @@ time.sleep(3)
 for daemon in failed_daemons:
     daemon.start_process()
 wait_until_ready(*origins, parent, edge)
+recover_history(origins)
 
 run_command("release", STAGED_NAME)
 time.sleep(2)

@@ -14,7 +14,7 @@ import time
 
 from harness import NAME, build_preload_environment, create_network, report_result, require_success
 from operations import IS_CONTROL, restart_daemon, run_studio_command, wait_until_ready
-from origin_support import back_up_stores, restore_stores
+from origin_support import back_up_stores, recover_history, restore_stores
 
 POSTPONED_TIME = "2101-03-01T17:00:00Z"
 FAST_CLOCK_SOURCE = r"""
@@ -54,6 +54,7 @@ for origin in origins:
     origin.start_process()
 os.environ.pop("LD_PRELOAD", None)
 wait_until_ready(*origins)
+recover_history(origins)
 run_command("release", NAME, "--at", POSTPONED_TIME)
 time.sleep(1)
 restart_daemon(origins[0])

@@ -14,6 +14,7 @@ import time
 from harness import create_network, report_result, require_condition, require_success, run_tool
 from operations import (IS_CONTROL, get_admin_response, run_fetch, run_rankcast, run_studio_command,
                         start_fetch, stop_daemon, wait_until_ready)
+from origin_support import recover_history
 from studio import generate_bytes, get_name, write_tree
 
 network = create_network()
@@ -45,6 +46,7 @@ for origin in origins:
 for daemon in restarted_daemons:
     daemon.start_process()
 wait_until_ready(*origins, parent, edge)
+recover_history(origins)
 time.sleep(3)
 channels = require_success(run_rankcast(binary, "list", "--via", origins[0])).result["channels"]
 require_condition([row["name"] for row in channels] == [get_name("1.0")], f"expected 1.0, got {channels}")

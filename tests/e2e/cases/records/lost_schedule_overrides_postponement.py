@@ -11,6 +11,7 @@ import time
 
 from harness import create_network, report_result, require_condition, require_success
 from operations import IS_CONTROL, run_fetch, run_studio_command, stop_daemon, wait_until_ready
+from origin_support import recover_history
 from studio import format_time
 
 STAGED_NAME = "/cilverne/starfall/2.0"
@@ -45,6 +46,7 @@ for origin in origins:
     origin.start_process()
 wait_until_ready(*origins)
 time.sleep(3)
+recover_history(origins)
 
 run_command("release", STAGED_NAME, "--at", "2100-03-01T17:00:00Z")
 require_condition(time.time() < lost_release_time - 1, "the postponement ended after lost_release_time")

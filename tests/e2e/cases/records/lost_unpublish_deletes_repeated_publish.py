@@ -10,7 +10,7 @@ import time
 
 from harness import create_network, report_result, require_success
 from operations import IS_CONTROL, run_rankcast, run_studio_command, stop_daemon, wait_until_ready
-from origin_support import list_data_files
+from origin_support import list_data_files, recover_history
 
 STAGED_NAME = "/cilverne/starfall/2.0"
 
@@ -44,6 +44,7 @@ for origin in origins:
     origin.start_process()
 wait_until_ready(*origins)
 time.sleep(3)
+recover_history(origins)
 
 run_command("publish", source, STAGED_NAME, "--embargo")
 router.process.send_signal(signal.SIGCONT)

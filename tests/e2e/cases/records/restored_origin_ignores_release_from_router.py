@@ -11,7 +11,7 @@ import time
 
 from harness import create_network, report_result, require_condition, require_success
 from operations import IS_CONTROL, run_studio_command, stop_daemon, wait_until_ready
-from origin_support import wait_until_replicated
+from origin_support import recover_history, wait_until_replicated
 
 NAME = "/cilverne/starfall/2.0"
 
@@ -32,6 +32,7 @@ if not IS_CONTROL:
         shutil.rmtree(origin.store / "fingerprint")
     for origin in origins:
         origin.start_process()
+    recover_history(origins)
 router = network.start_router("edge", origins)
 wait_until_ready(*origins, router)
 run_command("release", NAME, "--at", "2100-03-01T17:00:00Z")

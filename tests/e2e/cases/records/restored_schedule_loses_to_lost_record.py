@@ -12,6 +12,7 @@ import time
 
 from harness import create_network, report_result, require_success, require_trigger, run_tool
 from operations import IS_CONTROL, run_fetch, run_studio_command, stop_daemon, wait_until_ready
+from origin_support import recover_history
 from studio import format_time, generate_bytes, get_name, write_tree
 
 network = create_network()
@@ -43,6 +44,7 @@ for origin in origins:
 for daemon in (*origins, parent):
     daemon.start_process()
 wait_until_ready(*origins, parent, edge)
+recover_history(origins)
 require_trigger(time.time() < release_time, "the restore has ended after the release time")
 
 time.sleep(release_time + 2 - time.time())

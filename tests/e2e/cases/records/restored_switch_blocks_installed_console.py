@@ -13,6 +13,7 @@ import time
 from harness import create_network, report_result, require_condition, require_success, run_tool, wait_until
 from operations import (IS_CONTROL, run_fetch, run_rankcast, run_studio_command, stop_daemon,
                         wait_until_ready)
+from origin_support import recover_history
 from studio import generate_bytes, get_name, write_tree
 
 network = create_network()
@@ -50,6 +51,7 @@ for origin in origins:
 for daemon in (*origins, parent):
     daemon.start_process()
 wait_until_ready(*origins, parent, edge)
+recover_history(origins)
 switch = require_command("channel", "history", channel).result["changes"][-1]
 require_condition(switch["scheduled"] and switch["name"] == new_name, f"expected the switch, got {switch}")
 

@@ -15,6 +15,7 @@ import time
 from harness import (create_network, report_result, require_condition, require_success, require_trigger,
                      run_tool)
 from operations import IS_CONTROL, run_fetch, run_rankcast, run_studio_command, stop_daemon, wait_until_ready
+from origin_support import recover_history
 from studio import format_time, generate_bytes, get_name, write_tree
 
 network = create_network()
@@ -64,6 +65,7 @@ wait_until_ready(*origins)
 time.sleep(2)
 router.process.send_signal(signal.SIGCONT)
 time.sleep(6)
+recover_history(origins)
 targets = [list_channel_targets(node) for node in (*origins, router)]
 fetch = run_fetch(binary, [router], channel, "console/game")
 report_result(fetch.result.get("name") == hotfix_name and targets == [[hotfix_name]] * 4,

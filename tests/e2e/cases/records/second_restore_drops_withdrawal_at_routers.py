@@ -4,15 +4,16 @@ unpublish and a postponement that only it still has, although no command has cha
 All origins are restored, two names get a release time, and a new backup is taken. One name is then
 unpublished and the other postponed. All origins return to the new backup and restart once more
 while the router is paused.
-Expected: the router returns both changes to the origins. With CONTROL=1, there is only the second restore.
+Expected: `recover-history` imports both changes. With CONTROL=1, there is only the second restore.
 """
 
 import shutil
 import signal
 import time
 
-from harness import create_network, report_result, require_success, wait_until
+from harness import create_network, report_result, require_condition, require_success, wait_until
 from operations import IS_CONTROL, restart_daemon, run_studio_command, stop_daemon, wait_until_ready
+from origin_support import recover_history
 
 NAMES = ("/game/withdrawn", "/game/postponed")
 
@@ -55,6 +56,7 @@ for name in NAMES:
 if not IS_CONTROL:
     back_up_stores()
     restore_stores()
+    recover_history(origins)
 for name in NAMES:
     # Two changes make the case independent of a full hour between the restores.
     run_command("release", name, "--at", "2099-03-02T17:00:00Z")
@@ -70,5 +72,8 @@ for origin in origins:
     restart_daemon(origin)
     wait_until_ready(origin)
 router.process.send_signal(signal.SIGCONT)
+require_condition(wait_until(lambda: len(recover_history(origins, "--dry-run")["changes"]) == len(NAMES), 30),
+                  "the router has not reported both changes")
+recover_history(origins)
 has_changes = wait_until(have_changes_returned, 30)
 report_result(has_changes, f"the origins have the unpublish and the postponement: {has_changes}")

@@ -12,6 +12,7 @@ import shutil
 
 from harness import create_network, report_result, require_condition, require_success, run_tool, wait_until
 from operations import IS_CONTROL, read_tree, run_fetch, run_studio_command, stop_daemon, wait_until_ready
+from origin_support import recover_history
 from studio import generate_bytes, get_name, write_tree
 
 network = create_network()
@@ -60,6 +61,7 @@ for origin in origins:
     run_tool(f"cp -a backup-{origin.label} {origin.store}")
 for daemon in [*(origins if IS_CONTROL else origins[:2]), parent]:
     daemon.start_process()
+recover_history(origins if IS_CONTROL else origins[:2], "--allow-missing-origins")
 require_installation(parent, "1.0")
 has_installed = wait_until(lambda: can_install_version(edge, "1.0"), 5)
 report_result(has_installed, f"expected 1.0 via the edge router, got {fetches[-1].format_outcome()} "

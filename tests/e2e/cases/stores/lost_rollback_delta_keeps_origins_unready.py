@@ -1,8 +1,7 @@
 """Detects this fault: after a restore of all origins, no origin becomes ready again, and no prefetch ends.
 
-Trigger: version 1.1 is published with --base 1.0 after the backup. The router returns its records to the
-restored origins, which lack the content. The operator sets the channel back to 1.0 and unpublishes 1.1.
-The records of the rollback delta stay under the name of 1.0, although no origin has their content.
+Trigger: version 1.1 is published with --base 1.0 after the backup. The router reports its records to the
+restored origins, which lack the content. Those of the rollback delta are under the name of 1.0.
 
 Expected: once `list` shows only names that every origin holds, /readyz is 200 and `prefetch` of 1.0 exits 0.
 With CONTROL=1, the backup follows the publish of 1.1.
@@ -14,7 +13,7 @@ from harness import (NETWORK_KEY_ARGUMENTS, report_result, require_condition, re
                      wait_until)
 from operations import (IS_CONTROL, get_admin_response, is_ready, run_rankcast, stop_daemon,
                         wait_until_ready)
-from origin_support import wait_until_current
+from origin_support import recover_history, wait_until_current
 from studio import Studio, flip_scattered_bits, generate_bytes, get_name
 
 studio = Studio()
@@ -46,13 +45,15 @@ for origin in origins:
     shutil.rmtree(origin.store)
     run_tool(f"cp -a backup-{origin.label} {origin.store}")
     origin.start_process()
+recover_history(origins)
 require_condition(wait_until_current(origins), "the restored origins do not vote")
 require_condition(wait_until(lambda: len(router.get_status()["routes"]) == len(origins), 10),
                   "the router does not reach the restored origins")
 require_success(studio.run_console_command("list"))
 
 studio.require_command("channel", "set", channel, old_name)
-studio.require_command("unpublish", new_name)
+if IS_CONTROL:
+    studio.require_command("unpublish", new_name)
 studio.require_command("purge")
 publications = require_success(studio.run_console_command("list")).result["publications"]
 require_condition([(row["name"], len(row["holders"])) for row in publications] == [(old_name, len(origins))],

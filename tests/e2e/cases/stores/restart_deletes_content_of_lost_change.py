@@ -14,9 +14,9 @@ import subprocess
 import time
 
 from harness import (NAME, TRUST_ARGUMENTS, build_preload_environment, create_network, report_result,
-                     require_condition, require_success)
+                     require_condition, require_success, wait_until)
 from operations import IS_CONTROL, restart_daemon, run_fetch, stop_daemon, wait_until_ready
-from origin_support import list_data_files, wait_until_current
+from origin_support import list_data_files, recover_history
 
 RSYNC_EXIT_VANISHED = 24
 SLOW_READ_SOURCE = r"""
@@ -31,6 +31,11 @@ ssize_t pread(int descriptor, void* buffer, size_t size_bytes, off_t offset) {
 ssize_t pread64(int descriptor, void* buffer, size_t size_bytes, off_t offset)
     __attribute__((alias("pread")));
 """
+
+
+def are_origins_recovering():
+    return all(origin.get_status()["voting"]["state"] == "recovering" for origin in origins)
+
 
 network = create_network()
 origins = network.start_origins(2)
@@ -56,18 +61,19 @@ os.environ.update(build_preload_environment(SLOW_READ_SOURCE))
 for origin in origins:
     origin.start_process()
 del os.environ["LD_PRELOAD"]
-require_condition(wait_until_current(origins), "the origins did not catch up")
+require_condition(wait_until(are_origins_recovering, 10), "the origins did not read their logs")
 time.sleep(0.5)
 require_condition(all(len(list_data_files(origin)) == 2 for origin in origins), "a content is missing")
 for origin in [] if IS_CONTROL else origins:
     require_condition(origin.get_status()["store"]["replication_backlog"], "the verification has ended")
     restart_daemon(origin)
-    require_condition(wait_until_current(origins), "the origins did not catch up")
+    require_condition(wait_until(are_origins_recovering, 10), "the origins did not read their logs")
 wait_until_ready(*origins)
 file_counts = [len(list_data_files(origin)) for origin in origins]
 
 router.process.send_signal(signal.SIGCONT)
 time.sleep(6)
+recover_history(origins)
 fetch = run_fetch(network.binary, origins, NAME, "output", timeout_s=5)
 backlogs = [origin.get_status()["store"]["replication_backlog"] for origin in origins]
 report_result(fetch.exit_code == 0, f"expected exit 0, got {fetch.format_outcome()}; the origins had "

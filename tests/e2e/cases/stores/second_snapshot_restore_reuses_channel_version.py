@@ -12,7 +12,7 @@ import time
 
 from harness import create_network, report_result, require_success, run_tool
 from operations import IS_CONTROL, run_fetch, run_studio_command, stop_daemon, wait_until_ready
-from origin_support import start_mesh
+from origin_support import recover_history, start_mesh
 
 CHANNEL = "/game/stable"
 
@@ -24,8 +24,10 @@ def copy_images(source_suffix, destination_suffix):
         run_tool(f"umount --no-mtab {origin.directory}")
         run_tool(f"cp --sparse=always {origin.label}.{source_suffix} {origin.label}.{destination_suffix}")
         run_tool(f"mount --no-mtab -o loop {origin.label}.img {origin.directory}")
-    start_mesh(origins)
+    for origin in origins:
+        origin.start_process()
     wait_until_ready(*origins)
+    recover_history(origins)
 
 
 def set_channel(target):

@@ -1,0 +1,61 @@
+# A restore of all origins ends with a command
+
+## Problem
+
+Restored origins caught up by themselves, and routers offered them every record that they lacked. An origin then had to guess whether such a record was a true successor of its
+backup or had been overruled since. A release must keep its epoch, so no number could tell. We had added slots that count hours, marks on restored records and deferred reads.
+Each rule left another case: 5 expected failures, and about 20 entries in `bugs/records`.
+
+We first gave the linearizability checker a `restore` operation, which may return the name to any earlier state, once. The old code then failed on **7 of 48 seeds** (simulated).
+Two earlier versions of that test found nothing, in 192 and 48 seeds. Any change after the restore hides a returning record, and a router that keeps running returns it before the first read.
+The test now pauses one router, restarts the other, and resolves the name before and after the return.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Another rule per case | Rejected: see above |
+| A replicated-log library | Rejected by reasoning. Raft assumes durable disks, and its restores need an operator too |
+| A signed epoch record, below which every node drops all records | Not built. Names of a key that has left the trust cannot be signed again, so it would delete them. An origin also cannot retract an entry of its log |
+| **Sign every record again in a new epoch** | Built. The higher number wins everywhere, also on routers and consoles of 0.4.0, so no node needs a new rule |
+
+The command reads what routers know from the origins, which keep the routers' reports in memory. Asking the routers would need 600 addresses, and those of 0.4.0 report already.
+It signs only records of the keys that it is given, so a stolen origin cannot make it sign a forgery.
+
+The command is not atomic, but each prefix of it is consistent: switches first, then channels, then their targets. A target in the new epoch would withdraw its old channel record, and a
+channel's record would cancel its old switch. `RecoveryTest` kills the command every 3 ms.
+
+## Who must recover
+
+Our first rule was "no read quorum of reliable stores", which the origins detected already. That includes a lost disk beside a reboot, and the migration from store format 1, where
+nothing is lost. Those still skip to a new epoch by themselves. The command is needed only if **no** store is intact.
+
+Even that rule stopped at least 8 of 96 simulated histories without any restore. Restarted copies had pushed the others out of the member lists, so every store counted as replaced. A store that is
+no copy now records that, and such a network continues. In 2 of 96 histories, both with two origins, a write error and a power loss made the last intact store look restored. Nothing
+distinguishes that from a restore, so it needs the command, and the test checks that the recovery loses nothing.
+
+Recovering origins confirm nothing, because their records can be outdated, so a withdrawn name exits 3 there instead of 4. They are ready all the same: a load balancer must let the command and the consoles reach them.
+
+## Epochs and the clock
+
+An epoch must exceed those of the lost history, which nobody may remember. It is therefore the time, and no epoch may run ahead of the clock.
+
+- Each origin had added one to the highest epoch, so three origins were up to 3 s ahead, and a second restore could repeat an epoch. The daemon slept at its exit, which a kill skips.
+  Now an origin uses an epoch only after its second has passed, and answers the command only 2 s after its start.
+- Each publication after a tombstone adds one too. We had judged that harmless. Seed 136 published a name three times within a second of a recovery, and the next recovery got the same epoch. A publisher now waits for the clock.
+
+## Two faults of the vote
+
+**An interrupted unpublish committed a vote without content.** [abandoned-votes.md](abandoned-votes.md) rejects skipping the vote's slot. The unpublish now has a majority accept that vote, which decides
+the slot, but omits its commit, and proposes the tombstone for the next slot. An interruption leaves either the vote or the tombstone.
+
+**Three lost disks of seven cancelled a fetched name.** The earlier attempt delayed only the Commit, but holders also copy records from logs. They now do so only when the holders and the origins with the record are a majority.
+No log shows who holds an upload, so a holder also stores the record after 2 s if a majority answers.
+
+## Cost, and what is open
+
+- An origin that returns alone no longer learns a withdrawal from a router, nor a record whose two copies are both unreadable. It still takes the key of a release.
+- A withdrawal that only an unreachable router has is lost. Before, it returned unless the name had changed.
+- A name that exists only in a store from the lost period returns with that store; see [the bug](bugs/records/later-backup-revives-lost-name.md).
+- A repeated `channel set --at-release` and a `channel set` to the current target leave the same record. The recovery keeps the switch in both cases, and lists it.
+- The change adds more lines than it removes. The gain is one rule for ordering records.

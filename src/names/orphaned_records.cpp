@@ -1,0 +1,56 @@
+#include "names/orphaned_records.hpp"
+
+#include "names/catalog_replicator.hpp"
+
+namespace rankcast {
+
+void OrphanedRecords::report_records() {
+  if (routes_->list_remote_origins() == reported_origin_ids_) return;
+  reported_origin_ids_.clear();
+  forwarded_records_.clear();
+  if (!is_catalog_synchronized(*catalog_, *routes_)) return;
+  reported_origin_ids_ = routes_->list_remote_origins();
+  for (const RecordPointer& record : catalog_->list_records_missing_from(reported_origin_ids_))
+    forward_report(record);
+}
+
+void OrphanedRecords::forward_report(const RecordPointer& record) {
+  if (forwarded_records_[record->get_name()].add_record(record)) send_to_origins(*record);
+}
+
+void OrphanedRecords::send_to_origins(const NameRecord& record) const {
+  bool has_origin_neighbor = false;
+  for (const auto& [face_id, neighbor] : *neighbors_) {
+    if (neighbor.role != Role::kOrigin) continue;
+    has_origin_neighbor = true;
+    send_message_(face_id, record);
+  }
+  if (const std::vector<NodeId> origin_ids = routes_->list_remote_origins();
+      !has_origin_neighbor && !origin_ids.empty())
+    send_message_(routes_->get_route(origin_ids.front()).next_hops.front(), record);
+}
+
+void OrphanedRecords::drop_lost_records(TimePoint now) {
+  if (reported_origin_ids_ == read_origin_ids_) return;
+  read_origin_ids_.clear();
+  if (reported_origin_ids_.empty() || !has_loaded_read_quorum(*catalog_, *routes_)) return;
+  read_origin_ids_ = reported_origin_ids_;
+  std::vector<RecordPointer> records = catalog_->list_records_missing_from(read_origin_ids_);
+  if (records.empty()) return;
+  barrier_->start_read(now, "", [this, records](TimePoint /*now*/, auto reports, bool is_last) {
+    if (!has_read_quorum(reports)) {
+      if (is_last) read_origin_ids_.clear();
+      return is_last;
+    }
+    uint64_t epoch = 0;
+    for (const OriginReport& report : reports) epoch = std::max(epoch, get_epoch(report.status.max_round));
+    // A record of the current epoch can be on its way to a majority.
+    for (const RecordPointer& record : records) {
+      if (get_epoch(record->sequence_number) < epoch)
+        catalog_->drop_record(*record, routes_->list_remote_origins());
+    }
+    return true;
+  });
+}
+
+}  // namespace rankcast

@@ -1,0 +1,106 @@
+#include "origin_client/recovery_node.hpp"
+
+namespace rankcast {
+
+RecoveryNode::RecoveryNode(RecoveryOptions options)
+    : options_(std::move(options)),
+      faces_(options_.faces),
+      origins_(faces_, options_.origins),
+      routing_(faces_, *this, {}) {}
+
+TimePoint RecoveryNode::poll(TimePoint now, DatagramSink& sink) {
+  if (result_) return faces_.poll(now, sink);
+  if (!std::exchange(has_started_, true))
+    origins_.send_request(now, RecoveryQuery{.is_dry_run = options_.is_dry_run});
+  const TimePoint deadline = std::min(origins_.poll(now), routing_.poll(now));
+  const auto sessions = origins_.get_sessions();
+  if (std::ranges::all_of(sessions, [](const auto& session) { return session.replies.is_confirmed; })) {
+    advance_recovery(now);
+  } else if (now >= origins_.get_progress_time() + options_.timeout ||
+             std::ranges::any_of(sessions,
+                                 [](const auto& session) { return session.replies.rejection.has_value(); })) {
+    result_ = make_error(origins_.get_failure_code(),
+                         "cannot recover the history: not every origin has confirmed{}\n  it is safe to run "
+                         "the same command again",
+                         origins_.format_statuses());
+  }
+  if (result_) faces_.close_all_faces();
+  return std::min(deadline, faces_.poll(now, sink));
+}
+
+void RecoveryNode::advance_recovery(TimePoint now) {
+  if (!plan_) {
+    if (const std::string after_name = collect_rows(); !after_name.empty()) {
+      origins_.send_request(now, RecoveryQuery{after_name, options_.is_dry_run});
+      return;
+    }
+    if (const Result<> result = prepare_requests(); !result) {
+      result_ = make_error(result.error().code, "cannot recover the history: {}", result.error().message);
+      return;
+    }
+  }
+  if (requests_.empty() || options_.is_dry_run) {
+    result_ = plan_;
+  } else {
+    origins_.send_request(now, requests_.front());
+    requests_.pop_front();
+  }
+}
+
+std::string RecoveryNode::collect_rows() {
+  std::string after_name;
+  for (const OriginSession& session : origins_.get_sessions()) {
+    for (const RecoveryRow& row : session.replies.recovery_rows) evidence_.add_row(row);
+    const std::string& last_name = session.replies.recovery_page.last_name;
+    if (!last_name.empty() && (after_name.empty() || last_name < after_name)) after_name = last_name;
+  }
+  return after_name;
+}
+
+Result<> RecoveryNode::prepare_requests() {
+  std::map<StoreId, RecoveryPage> pages;
+  for (const OriginSession& session : origins_.get_sessions())
+    pages.emplace(session.replies.store_id.value_or(StoreId{}), session.replies.recovery_page);
+  size_t origin_count = pages.size();
+  size_t intact_count = 0;
+  uint64_t highest_epoch = evidence_.get_highest_epoch();
+  std::vector<OriginReport> reports;
+  for (const auto& [store_id, page] : pages) {
+    origin_count = std::max<size_t>(origin_count, page.origin_count);
+    if (page.is_store_intact) ++intact_count;
+    highest_epoch = std::max(highest_epoch, page.epoch);
+    reports.push_back({.status = {.unix_time = page.unix_time}});
+  }
+  if (intact_count >= get_read_quorum(origin_count)) return {};
+  if (pages.size() < (options_.allows_missing_origins ? get_majority(origin_count) : origin_count)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "--origin names {} of the {} origins, and the others can have later changes\n  name all "
+        "of them, or a majority with --allow-missing-origins",
+        pages.size(), origin_count);
+  }
+  // A lost epoch that nobody reports is in the past, because a restored origin answers only after a delay.
+  const uint64_t epoch = std::max(highest_epoch + 1, get_median_time(reports).value_or(0) / 1'000'000);
+  if (epoch > kMaxEpoch)
+    return make_error(ErrorCode::kOther, "the epoch {} exceeds the limit of {}", epoch, kMaxEpoch);
+  Result<RecoveryPlan> plan = plan_recovery(evidence_, epoch, options_.private_keys);
+  RANKCAST_RETURN_IF_ERROR(plan);
+  plan_ = std::move(*plan);
+  for (const NameRecord& record : plan_->switches) requests_.emplace_back(ScheduledSwitch{record});
+  queue_records(plan_->channel_records);
+  queue_records(plan_->other_records);
+  const Signer signer(options_.private_keys.front());
+  requests_.emplace_back(sign_statement(
+      EpochStart{epoch, static_cast<uint16_t>(origin_count), signer.get_public_key()}, signer));
+  return {};
+}
+
+void RecoveryNode::queue_records(std::span<const NameRecord> records) {
+  while (!records.empty()) {
+    const auto batch = records.first(std::min(records.size(), kMaxRecoveredRecordCount));
+    requests_.emplace_back(RecoveredRecords{{batch.begin(), batch.end()}});
+    records = records.subspan(batch.size());
+  }
+}
+
+}  // namespace rankcast

@@ -1,0 +1,56 @@
+// Starts a new epoch on origins whose stores have all been restored: `rankcast recover-history`.
+#pragma once
+
+#include <deque>
+
+#include "control_plane/routing_agent.hpp"
+#include "origin_client/origin_sessions.hpp"
+#include "origin_client/recovery_plan.hpp"
+
+namespace rankcast {
+
+struct RecoveryOptions {
+  FaceTableOptions faces;  ///< Needs the identity of a publisher.
+  std::vector<OriginEndpoint> origins;
+  std::vector<PrivateKey> private_keys;  ///< At least one.
+  bool is_dry_run = false;
+  bool allows_missing_origins = false;  ///< Then a majority suffices.
+  Duration timeout = 60s;               ///< The longest time without progress.
+};
+
+class RecoveryNode final : public Node, private RoutingDelegate {
+ public:
+  explicit RecoveryNode(RecoveryOptions options);
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    faces_.handle_datagram(now, path, datagram);
+  }
+  TimePoint poll(TimePoint now, DatagramSink& sink) override;
+
+  /// Empty until the operation has ended. A success has no plan if enough stores are intact to need none.
+  [[nodiscard]] const std::optional<Result<std::optional<RecoveryPlan>>>& get_result() const {
+    return result_;
+  }
+  [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
+
+ private:
+  /// Runs when every origin has confirmed the last request.
+  void advance_recovery(TimePoint now);
+
+  /// Returns the name after which the next page starts, or an empty string after the last page.
+  std::string collect_rows();
+  [[nodiscard]] Result<> prepare_requests();
+  void queue_records(std::span<const NameRecord> records);
+
+  RecoveryOptions options_;
+  FaceTable faces_;
+  OriginSessions origins_;
+  RoutingAgent routing_;  ///< Connects the origins that have no other path.
+  RecoveryEvidence evidence_;
+  std::optional<RecoveryPlan> plan_;
+  std::deque<PublishMessage> requests_;
+  bool has_started_ = false;
+  std::optional<Result<std::optional<RecoveryPlan>>> result_;
+};
+
+}  // namespace rankcast
