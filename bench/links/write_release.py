@@ -122,8 +122,7 @@ def parse_factor(text: str) -> float:
     return float(text)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("preset", choices=PRESETS, help="sets the defaults of the next three options")
     parser.add_argument("--zones", type=int, choices=range(1, ZONE_COUNT + 1), metavar="N",
                         help=f"the number of zones with {ROUTERS_PER_ZONE} edge routers each")
@@ -134,14 +133,24 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="also selects the routers that fail")
     parser.add_argument("--without-limits", action="store_true",
                         help="omits the criteria that the testbed of 0.4.0 lacks")
-    arguments = parser.parse_args()
 
+
+def make_release(arguments: argparse.Namespace) -> Release:
     zone_count, console_factor, time_factor = PRESETS[arguments.preset]
-    release = Release(arguments.zones or zone_count, arguments.console_factor or console_factor,
-                      arguments.time_factor or time_factor)
+    return Release(arguments.zones or zone_count, arguments.console_factor or console_factor,
+                   arguments.time_factor or time_factor)
+
+
+def format_scenario(arguments: argparse.Namespace) -> str:
     criteria = CORRECTNESS_CRITERIA + ([] if arguments.without_limits else LIMIT_CRITERIA)
-    print("# Written by bench/links/write_release.py.")
-    print(release.format_release(arguments.seed, criteria), end="")
+    return ("# Written by bench/links/write_release.py.\n"
+            + make_release(arguments).format_release(arguments.seed, criteria))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_scenario_arguments(parser)
+    print(format_scenario(parser.parse_args()), end="")
 
 
 if __name__ == "__main__":

@@ -53,7 +53,7 @@ void EndpointTable::add_router(Endpoint endpoint) {
 void EndpointTable::update_open_endpoints() {
   open_endpoints_.clear();
   for (const Endpoint& endpoint : endpoints_) {
-    if (endpoint.is_open()) open_endpoints_.push_back(&endpoint);
+    if (endpoint.is_open()) open_endpoints_.emplace_back(endpoint);
   }
 }
 
@@ -246,7 +246,7 @@ uint64_t EndpointTable::measure_faces(TimePoint now) {
     if (!endpoint.is_listed && !face.has_had_session() && now >= endpoint.open_time + kEndpointConnectTimeout)
       set_state(now, endpoint, EndpointState::kClosed);
   }
-  if (std::ranges::any_of(endpoints_,
+  if (std::ranges::any_of(open_endpoints_,
                           [](const Endpoint& endpoint) { return endpoint.face.status.is_waiting; })) {
     for (Endpoint& endpoint : endpoints_) {
       FaceMeasurement& face = endpoint.face;
@@ -298,8 +298,8 @@ std::vector<const Endpoint*> EndpointTable::list_endpoints(const Filter& filter)
 
 const Endpoint* EndpointTable::find_open_endpoint(const NetworkPath& network_path) const {
   const auto endpoint = std::ranges::find_if(
-      open_endpoints_, [&](const Endpoint* entry) { return has_network_path(*entry, network_path); });
-  return endpoint == open_endpoints_.end() ? nullptr : *endpoint;
+      open_endpoints_, [&](const Endpoint& entry) { return has_network_path(entry, network_path); });
+  return endpoint == open_endpoints_.end() ? nullptr : &endpoint->get();
 }
 
 const Endpoint* EndpointTable::find_endpoint(const NetworkPath& network_path) const {
@@ -316,10 +316,11 @@ const Endpoint* EndpointTable::find_endpoint(EndpointState state) const {
 const Endpoint* EndpointTable::find_main_endpoint() const {
   if (endpoints_.empty()) return nullptr;
   if (!has_faces()) return &*std::ranges::max_element(endpoints_, {}, &Endpoint::progress_time);
-  return *std::ranges::max_element(open_endpoints_, {}, [this](const Endpoint* endpoint) {
-    return std::tuple(get_face(*endpoint).state == FaceState::kUp, endpoint->face.goodput_pps,
-                      endpoint->progress_time);
-  });
+  const auto get_rank = [this](const Endpoint& endpoint) {
+    return std::tuple(get_face(endpoint).state == FaceState::kUp, endpoint.face.goodput_pps,
+                      endpoint.progress_time);
+  };
+  return &std::ranges::max_element(open_endpoints_, {}, get_rank)->get();
 }
 
 const Endpoint& EndpointTable::get_other_transport(const Endpoint& endpoint) const {
@@ -333,13 +334,13 @@ const FaceInfo& EndpointTable::get_face(const Endpoint& endpoint) const {
 
 Duration EndpointTable::get_max_rtt() const {
   Duration rtt{};
-  for (const Endpoint* endpoint : open_endpoints_) rtt = std::max(rtt, get_face(*endpoint).smoothed_rtt);
+  for (const Endpoint& endpoint : open_endpoints_) rtt = std::max(rtt, get_face(endpoint).smoothed_rtt);
   return rtt;
 }
 
 double EndpointTable::get_goodput_pps() const {
   double goodput_pps = 0;
-  for (const Endpoint* endpoint : open_endpoints_) goodput_pps += endpoint->face.goodput_pps;
+  for (const Endpoint& endpoint : open_endpoints_) goodput_pps += endpoint.face.goodput_pps;
   return goodput_pps;
 }
 

@@ -59,7 +59,9 @@ class EndpointTable {
   [[nodiscard]] const std::list<Endpoint>& get_endpoints() const { return endpoints_; }
 
   /// Has the order of get_endpoints(). Work per packet or per poll must not visit the many closed endpoints.
-  [[nodiscard]] const std::vector<const Endpoint*>& get_open_endpoints() const { return open_endpoints_; }
+  [[nodiscard]] const std::vector<std::reference_wrapper<const Endpoint>>& get_open_endpoints() const {
+    return open_endpoints_;
+  }
 
   // These return nullptr if no endpoint matches.
   [[nodiscard]] const Endpoint* find_open_endpoint(const NetworkPath& network_path) const;
@@ -98,7 +100,7 @@ class EndpointTable {
   Consumer* consumer_;
   bool is_pinned_;
   std::list<Endpoint> endpoints_;  ///< Has both endpoints of a router or neither.
-  std::vector<const Endpoint*> open_endpoints_;
+  std::vector<std::reference_wrapper<const Endpoint>> open_endpoints_;
   TimePoint measurement_time_;
   TimePoint progress_time_ = TimePoint::min();
 };

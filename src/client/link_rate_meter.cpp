@@ -27,6 +27,7 @@ void LinkRateMeter::add_sample(const EndpointTable& table) {
 double LinkRateMeter::compute_rate_pps() const {
   if (samples_.size() < kMinLinkSampleCount) return 0;
   std::vector<double> dispersions_pps;
+  dispersions_pps.reserve(samples_.size());
   double goodput_sum_pps = 0;
   for (const Sample& sample : samples_) {
     dispersions_pps.push_back(sample.dispersion_pps);

@@ -84,6 +84,7 @@ const Route& NextHopTable::get_route(ContentFetch& content) {
 
 HopList NextHopTable::list_usable_hops(TimePoint now, ContentFetch& content) {
   HopList hops;
+  hops.reserve(get_route(content).next_hops.size());
   for (const FaceId face_id : get_route(content).next_hops) {
     NextHop* hop = find_or_add_hop(face_id);
     if (hop != nullptr && hop->is_up && content.rejections.find_rejection(now, face_id) == nullptr)

@@ -1,6 +1,7 @@
 #include "consumer/path_scheduler.hpp"
 
 #include <ranges>
+#include <utility>
 
 namespace rankcast {
 namespace {
@@ -43,6 +44,16 @@ std::vector<Assignment> assign_pieces(HopSpan hops, const StripeCounts& counts, 
   }
   std::erase_if(assignments, [](const Assignment& assignment) { return sum_counts(assignment.counts) == 0; });
   return assignments;
+}
+
+bool is_request_stuck(TimePoint now, const OutstandingRequest& request, Duration finish_time) {
+  const NextHop& source = *request.hop;
+  // An estimate that follows a collapse of the rate explains any time, so no request becomes overdue.
+  const bool has_rate_collapsed = kMaxRateEstimateError * source.get_rate_pps() < request.initial_rate_pps;
+  const Duration max_finish_time =
+      has_rate_collapsed ? std::min(source.get_reply_timeout(), kMaxLinkQueueTime) : kMaxLinkQueueTime;
+  return request.get_overdue_time(now) > Duration{} ||
+         (request.state == OutstandingRequest::State::kAnswered && finish_time > max_finish_time);
 }
 
 // Returns when `target` would send the first slice of `request`, or nullopt if it cannot take the request.
@@ -216,6 +227,9 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
   for (const auto& [tag, request] : requests)
     moving_slices += request.is_cancelled ? request.remaining_total : 0;
 
+  const GenerationFetch* listed_fetch = nullptr;  // The requests of a generation are mostly adjacent.
+  HopList targets;
+
   // The newest requests move first, because the neighbor is about to serve the oldest.
   for (const auto& [tag, request] : std::views::reverse(requests)) {
     const NextHop& source = *request.hop;
@@ -228,15 +242,9 @@ std::vector<Move> select_requests_to_move(TimePoint now, const RequestTable::Req
     const Duration finish_time = estimate_queue_time(source, queued_slices) + request.get_delay(now);
     const Duration min_gain = apply_doublings(kMinMoveGain, request.fetch->move_count, 6);
     if (finish_time < source.smoothed_rtt + min_gain) continue;
-    // An estimate that follows a collapse of the rate explains any time, so no request becomes overdue.
-    const bool has_rate_collapsed = kMaxRateEstimateError * source.get_rate_pps() < request.initial_rate_pps;
-    const Duration max_finish_time =
-        has_rate_collapsed ? std::min(source.get_reply_timeout(), kMaxLinkQueueTime) : kMaxLinkQueueTime;
-    const bool is_stuck =
-        request.get_overdue_time(now) > Duration{} ||
-        (request.state == OutstandingRequest::State::kAnswered && finish_time > max_finish_time);
-
-    for (NextHop* target : list_hops(*request.fetch)) {
+    const bool is_stuck = is_request_stuck(now, request, finish_time);
+    if (std::exchange(listed_fetch, request.fetch) != request.fetch) targets = list_hops(*request.fetch);
+    for (NextHop* target : targets) {
       if (target == &source) continue;
       const std::optional<Duration> start_time =
           estimate_start_after_move(now, request, *target, moving_slices, is_stuck);

@@ -59,7 +59,7 @@ ReceivedMessage ReceiveBatch::parse_message(size_t index, uint16_t socket_index)
   const size_t size_bytes = headers_[index].msg_len;
   ReceivedMessage message{
       .path = {.remote = to_socket_address(header_storage_[index].source), .socket_index = socket_index},
-      .bytes = ByteSpan((*buffers_)[index]).first(size_bytes),
+      .bytes = ByteSpan(static_cast<const uint8_t*>(header_storage_[index].payload.iov_base), size_bytes),
       .datagram_bytes = std::max<size_t>(size_bytes, 1)};
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {

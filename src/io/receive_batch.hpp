@@ -39,6 +39,7 @@ struct ReceivedMessage {
 class ReceiveBatch {
  public:
   static constexpr size_t kMaxMessageCount = 32;
+  static constexpr size_t kMaxMessageBytes = 65'536;
 
   ReceiveBatch();
   ReceiveBatch(const ReceiveBatch&) = delete;
@@ -46,6 +47,12 @@ class ReceiveBatch {
 
   /// Makes one non-blocking system call. The messages are valid until the next call.
   std::span<const ReceivedMessage> receive_messages(int descriptor, uint16_t socket_index);
+
+  /// Makes the next call put its first message into `buffer`, which has at least kMaxMessageBytes. That saves
+  /// a copy if the message must outlive the call.
+  void set_first_buffer(MutableByteSpan buffer) {
+    header_storage_[0].payload = {buffer.data(), buffer.size()};
+  }
 
   /// Returns whether the last call has emptied the socket's queue.
   [[nodiscard]] bool is_socket_drained() const { return is_socket_drained_; }
@@ -55,7 +62,7 @@ class ReceiveBatch {
  private:
   /// The largest coalesced message, plus an offset that maps the starts of the buffers to different cache
   /// sets.
-  static constexpr size_t kBufferBytes = 65'536 + 320;
+  static constexpr size_t kBufferBytes = kMaxMessageBytes + 320;
 
   static constexpr size_t kControlBytes =
       CMSG_SPACE(sizeof(in6_pktinfo)) + (2 * CMSG_SPACE(sizeof(int))) + CMSG_SPACE(sizeof(timespec));

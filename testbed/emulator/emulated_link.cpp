@@ -65,8 +65,8 @@ void EmulatedLink::send_uplink(TimePoint now, const SharedBytes& bytes, size_t d
 void EmulatedLink::send_downlink(TimePoint now, const ReceivedMessage& message) {
   last_upstream_time_ = now;
   has_carried_slice_ |= message.datagram_bytes >= kSliceBytes;
-  send_datagrams(Direction::kDownlink, now, SharedBytes(message.bytes), message.datagram_bytes,
-                 message.path.ecn);
+  send_datagrams(Direction::kDownlink, now, context_->reactor.share_bytes(message.bytes),
+                 message.datagram_bytes, message.path.ecn);
 }
 
 void EmulatedLink::send_datagrams(Direction direction, TimePoint now, const SharedBytes& bytes,
@@ -170,9 +170,11 @@ void EmulatedLink::start_measurement() {
 
 ProcessEnd::ProcessEnd(Reactor& reactor, EmulatedLink& link, HostRole downstream_role)
     : tcp_proxy_(downstream_role == HostRole::kClient ? std::make_unique<TcpProxy>(reactor) : nullptr),
-      port_(reactor, tcp_proxy_.get(), std::nullopt, [&link](TimePoint now, const ReceivedMessage& message) {
-        link.send_uplink(now, SharedBytes(message.bytes), message.datagram_bytes, message.path.ecn);
-      }) {
+      port_(reactor, tcp_proxy_.get(), std::nullopt,
+            [&link, &reactor](TimePoint now, const ReceivedMessage& message) {
+              link.send_uplink(now, reactor.share_bytes(message.bytes), message.datagram_bytes,
+                               message.path.ecn);
+            }) {
   if (tcp_proxy_) tcp_proxy_->start_listening();
   link.attach_downstream_end(arrivals_, timer_);
   timer_.callback = [this, &reactor, &link](TimePoint now) {

@@ -18,6 +18,8 @@ constexpr uint32_t kFirstWatchTag = UINT16_MAX + 1;  // Lower tags are socket in
 /// loop.
 constexpr Duration kMaxBatchDelay = 100us;
 
+constexpr size_t kSharedBufferBytes = size_t{1} << 20U;
+
 void watch_descriptor(int epoll_descriptor, int descriptor, uint32_t tag) {
   epoll_event event{.events = EPOLLIN, .data = {.u32 = tag}};
   throw_if_failed(::epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
@@ -82,6 +84,19 @@ void Reactor::send_datagram(uint16_t socket_index, const SocketAddress& destinat
               datagram.size());
 }
 
+MutableByteSpan Reactor::get_free_bytes() {
+  if (buffer_.get_bytes().size() - used_bytes_ < ReceiveBatch::kMaxMessageBytes) {
+    buffer_ = SharedBytes(kSharedBufferBytes);
+    used_bytes_ = 0;
+  }
+  return buffer_.get_mutable_bytes().subspan(used_bytes_);
+}
+
+SharedBytes Reactor::share_bytes(ByteSpan bytes) {
+  if (bytes.data() != buffer_.get_bytes().data() + used_bytes_) return SharedBytes(bytes);
+  return buffer_.share_part(std::exchange(used_bytes_, used_bytes_ + bytes.size()), bytes.size());
+}
+
 void Reactor::add_watch(int descriptor, std::function<void(TimePoint)> task) {
   watch_descriptor(epoll_descriptor_.get(), descriptor,
                    kFirstWatchTag + static_cast<uint32_t>(watch_tasks_.size()));
@@ -144,6 +159,7 @@ void Reactor::receive_datagrams() {
 void Reactor::drain_socket(uint16_t socket_index, Duration clock_offset) {
   Socket& socket = *sockets_[socket_index];
   for (bool is_drained = false; !is_drained; is_drained = receive_batch_.is_socket_drained()) {
+    receive_batch_.set_first_buffer(get_free_bytes());
     for (const ReceivedMessage& message :
          receive_batch_.receive_messages(socket.socket.get_descriptor(), socket_index)) {
       ++message_count_;

@@ -10,6 +10,7 @@
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/udp_socket.hpp"
+#include "testbed/link/shared_bytes.hpp"
 #include "testbed/record/run_record.hpp"
 
 namespace rankcast::testbed {
@@ -48,6 +49,9 @@ class Reactor {
   void send_datagram(uint16_t socket_index, const SocketAddress& destination, ByteSpan datagram,
                      EcnCodepoint ecn);
 
+  /// Returns `bytes` in a buffer that outlives the call of a receiver. That is usually no copy.
+  SharedBytes share_bytes(ByteSpan bytes);
+
   /// Runs `task` whenever `descriptor` is readable. Both must outlive run_loop().
   void add_watch(int descriptor, std::function<void(TimePoint)> task);
 
@@ -85,6 +89,9 @@ class Reactor {
   using TimerEntry = std::pair<TimePoint, Timer*>;
 
   void receive_datagrams();
+
+  /// Returns the unused part of `buffer_`, which has room for any message.
+  MutableByteSpan get_free_bytes();
   void drain_socket(uint16_t socket_index, Duration clock_offset);
   void run_tasks();
   void run_timers();
@@ -98,6 +105,8 @@ class Reactor {
   std::vector<uint16_t> free_socket_indices_;
   std::vector<std::function<void(TimePoint)>> watch_tasks_;
   ReceiveBatch receive_batch_;
+  SharedBytes buffer_;  ///< Has consecutive messages, and is freed with the last of their packets.
+  size_t used_bytes_ = 0;
   SendBatch send_batch_;
   std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;
   std::mutex task_mutex_;

@@ -116,12 +116,13 @@ void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source
       end_sequence_number - std::exchange(next_sequence_number, end_sequence_number) - frame->entries.size());
   const Duration clock_offset =
       shards_[frame->shard_index].clock.update_offset(frame->send_time, receive_time);
-  const SharedBytes copy(bytes);
+  const SharedBytes shared_bytes = reactor_->share_bytes(bytes);
   for (const auto& [channel_index, ecn, datagram] : frame->entries) {
     const auto receiver = receivers_.find(channel_index);
     if (receiver == receivers_.end()) continue;
-    receiver->second(copy.share_part(static_cast<size_t>(datagram.data() - bytes.data()), datagram.size()),
-                     ecn, clock_offset);
+    receiver->second(
+        shared_bytes.share_part(static_cast<size_t>(datagram.data() - bytes.data()), datagram.size()), ecn,
+        clock_offset);
   }
 }
 

@@ -9,12 +9,36 @@ namespace {
 
 constexpr size_t kBlockBytes = 4096;
 
+using Block = std::array<uint64_t, kBlockBytes / sizeof(uint64_t)>;
+
+[[gnu::always_inline]] inline void fill_block(Random random, Block& block) {
+  for (uint64_t& word : block) word = random();
+}
+
+#ifdef __x86_64__
+/// The compiler computes eight words at a time. Otherwise the check of a console's output costs a third of
+/// its hash.
+[[gnu::target("avx512f,avx512dq")]] void fill_block_with_vectors(Random random, Block& block) {
+  fill_block(random, block);
+}
+#endif
+
+void generate_block(Random random, Block& block) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512dq")) {
+    fill_block_with_vectors(random, block);
+    return;
+  }
+#endif
+  fill_block(random, block);
+}
+
 /// Calls `visit(position, bytes, size_bytes)` for consecutive parts of the range, while it returns true.
 template <class Visitor>
 bool visit_blocks(const ContentObject& object, uint64_t offset, size_t size_bytes, const Visitor& visit) {
-  std::array<uint64_t, kBlockBytes / sizeof(uint64_t)> block{};
+  alignas(64) Block block{};
   for (size_t position = 0; position < size_bytes;) {
-    std::ranges::generate(block, Random(Random(object.seed + ((offset + position) / kBlockBytes))()));
+    generate_block(Random(Random(object.seed + ((offset + position) / kBlockBytes))()), block);
     const size_t block_offset = (offset + position) % kBlockBytes;
     const size_t part_bytes = std::min(kBlockBytes - block_offset, size_bytes - position);
     if (!visit(position, reinterpret_cast<const uint8_t*>(block.data()) + block_offset, part_bytes))

@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Runs the release in shards, and merges their reports. docs/release-run.md describes it."""
+
+import argparse
+import lzma
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import write_release
+
+BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/bin"
+FIRST_PORT = 7000
+
+# The emulator and its consoles need this part of a machine, and the routers and the network the rest.
+EMULATOR_CORE_SHARE = 5 / 8
+
+LOCAL_SETUP_S = 20
+LOCAL_SETUP_S_PER_GB = 15
+MAX_UDP_MTU_BYTES = 60_000
+
+
+def run_shard(arguments: argparse.Namespace) -> int:
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    report_path = arguments.output_directory / f"shard-{arguments.shard_index}.json"
+    thread_count = arguments.threads or max(round(EMULATOR_CORE_SHARE * len(os.sched_getaffinity(0))), 1)
+    with tempfile.TemporaryDirectory(dir=arguments.work_directory) as name:
+        directory = Path(name)
+        (directory / "release.toml").write_text(write_release.format_scenario(arguments))
+        (directory / "hosts").write_text("".join(f"{host}:{arguments.port}\n" for host in arguments.hosts))
+        command = [
+            arguments.bin_directory / "rankcast-testbed", "run", directory / "release.toml",
+            "--hosts", directory / "hosts", "--shard-index", arguments.shard_index,
+            "--start-time", arguments.start_time, "--keys", arguments.keys, "--threads", thread_count,
+            "--tunnel-mtu", arguments.mtu, "--work-directory", directory / "run", "--report", report_path,
+            *([] if arguments.no_realtime else ["--realtime"])]
+        with report_path.with_suffix(".log").open("w") as log:
+            exit_code = subprocess.run(list(map(str, command)), stdout=log, stderr=log).returncode
+        node_logs = b"".join(b"== %s\n%s" % (path.name.encode(), path.read_bytes())
+                             for path in sorted(directory.glob("run/logs/*")))
+        report_path.with_suffix(".nodes.xz").write_bytes(lzma.compress(node_logs))
+    if not report_path.exists():
+        print(f"error: the shard exited {exit_code} without a report; see {report_path.with_suffix('.log')}",
+              file=sys.stderr)
+        return exit_code or 1
+    report_path.with_suffix(".json.xz").write_bytes(lzma.compress(report_path.read_bytes()))
+    report_path.unlink()
+    return 0
+
+
+def merge_shards(arguments: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory() as name:
+        paths = []
+        for index, path in enumerate(sorted(arguments.output_directory.rglob("shard-*.json.xz"))):
+            paths.append(Path(name, f"{index}-{path.stem}"))
+            paths[-1].write_bytes(lzma.decompress(path.read_bytes()))
+        if not paths:
+            sys.exit(f"error: {arguments.output_directory} contains no shard-N.json.xz")
+        return subprocess.run([arguments.bin_directory / "rankcast-testbed", "merge", *paths,
+                               "--report", arguments.output_directory / "report.json",
+                               "--html", arguments.output_directory / "report.html"]).returncode
+
+
+def run_local_shards(arguments: argparse.Namespace) -> int:
+    """Each shard is a child process with its own cores and loopback address."""
+    if any(arguments.output_directory.rglob("shard-*.json.xz")):
+        sys.exit(f"error: {arguments.output_directory} contains the reports of another run")
+    cores = sorted(os.sched_getaffinity(0))
+    core_count = max(len(cores) // arguments.shard_count, 1)
+    patch_gb = write_release.make_release(arguments).patch_bytes / 1e9
+    with tempfile.TemporaryDirectory() as name:
+        arguments.keys = Path(name, "keys")
+        subprocess.run([arguments.bin_directory / "rankcast", "keygen", arguments.keys], check=True,
+                       stdout=subprocess.DEVNULL)
+        arguments.hosts = [f"127.2.0.{1 + index}" for index in range(arguments.shard_count)]
+        arguments.start_time = round(time.time() + LOCAL_SETUP_S + LOCAL_SETUP_S_PER_GB * patch_gb)
+        process_ids = []
+        for arguments.shard_index in range(arguments.shard_count):
+            if process_id := os.fork():
+                process_ids.append(process_id)
+                continue
+            first_index = arguments.shard_index * core_count % len(cores)
+            os.sched_setaffinity(0, cores[first_index:first_index + core_count])
+            os._exit(run_shard(arguments))
+        if any([os.waitpid(process_id, 0)[1] for process_id in process_ids]):
+            return 1
+    return merge_shards(arguments)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    shard = commands.add_parser("shard", help="run this machine's shard")
+    local = commands.add_parser("local", help="run all shards on this machine, and merge them")
+    merge = commands.add_parser("merge", help="merge the shards' reports, which can be in subdirectories")
+    for command, function in ((shard, run_shard), (local, run_local_shards), (merge, merge_shards)):
+        command.set_defaults(function=function)
+        command.add_argument("--output-directory", type=Path, required=True, help="has the reports and logs")
+        command.add_argument("--bin-directory", type=Path, default=BIN_DIRECTORY,
+                             help="has rankcast and rankcast-testbed; default: build/bin")
+    for command in (shard, local):
+        write_release.add_scenario_arguments(command)
+        command.add_argument("--port", type=int, default=FIRST_PORT, help="the first UDP port of each shard")
+        command.add_argument("--threads", type=int,
+                             help="of the emulator, equal on all machines; default: 5/8 of the cores")
+        command.add_argument("--work-directory", type=Path, help="needs room for the patch; default: $TMPDIR")
+        command.add_argument("--no-realtime", action="store_true", help="omit SCHED_FIFO, which needs root")
+        command.add_argument("--mtu", type=int, required=command is shard, default=MAX_UDP_MTU_BYTES,
+                             help="of the network between the machines")
+    shard.add_argument("--hosts", nargs="+", required=True, metavar="HOST", help="all machines, in one order")
+    shard.add_argument("--shard-index", type=int, required=True, help="this machine's index in --hosts")
+    shard.add_argument("--start-time", type=int, required=True, metavar="UNIX_SECONDS", help="time 0")
+    shard.add_argument("--keys", type=Path, required=True, help="a copy of one result of `rankcast keygen`")
+    local.add_argument("--shard-count", type=int, choices=range(2, 251), required=True, metavar="N")
+    arguments = parser.parse_args()
+    sys.exit(arguments.function(arguments))
+
+
+if __name__ == "__main__":
+    main()
