@@ -11,6 +11,7 @@ import pytest
 from harness import RANKCAST, SOURCE_DIRECTORY
 
 from tests.promises.checker import Checker
+from tests.promises.crowd_checker import CrowdChecker
 from tests.promises.history import (DaemonExit, Fault, History, Operation, StoreSnapshot, read_history,
                                     write_history)
 from tests.promises.linearizability import Event, find_unordered_event
@@ -160,6 +161,25 @@ def test_checker_requires_a_publish_to_succeed_with_a_majority(faults, has_major
     assert violated_promises == ({"publish_progress"} if has_majority else set())
 
 
+@pytest.mark.parametrize("expected_promise, changes, other_end_s, faults", [
+    ("", {"end_s": 21}, 20, []),
+    ("progress", {"end_s": 21}, 15, []),
+    ("fair_time", {"end_s": 40}, 39, []),
+    ("", {"end_s": 40}, 39, [Fault("kill", "parent0", 20, 30)]),
+    ("wait", {**FAILURE, "exit_code": 3, "timeout_s": 4, "end_s": 15}, 20, []),
+    ("", {**FAILURE, "exit_code": 3, "timeout_s": 4, "end_s": 15}, 20, [Fault("kill", "edge0", 9)])])
+def test_crowd_checker_judges_a_waiting_console(expected_promise, changes, other_end_s, faults):
+    def make_report(size_bytes):
+        return {"sha256": "correct", "resumed_bytes": 0, "size_bytes": size_bytes}
+
+    served = make_fetch(end_s=other_end_s, progress_times_s=list(range(11, other_end_s)),
+                        report=make_report(30))
+    history = make_history([make_publish(), served, make_fetch(report=make_report(5), **changes), *faults])
+    history.port_bits_per_s = history.link_bits_per_s = 8
+    violations = CrowdChecker(history, 3).find_violations()
+    assert {violation.promise for violation in violations} == set(expected_promise.split())
+
+
 OLD_FILES = {"game": "old", "dropped": "old"}
 NEW_FILES = {"game": "new", f"secrets/{get_secret('/new')}": "new"}
 
@@ -232,7 +252,7 @@ def test_linearizability_search_agrees_with_exhaustive_search():
     assert 100 < sum(results) < 900
 
 
-@pytest.mark.parametrize("profile", ["transfers", "names", "releases"])
+@pytest.mark.parametrize("profile", ["transfers", "names", "releases", "crowd"])
 def test_promises_hold_under_random_faults(profile, tmp_path):
     # This stall limit detects only hangs, so that the result does not depend on the machine's speed.
     command = [sys.executable, "-m", "tests.promises", "--program", RANKCAST, "--profile", profile,

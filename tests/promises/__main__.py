@@ -11,6 +11,8 @@ import tempfile
 from pathlib import Path
 
 from .checker import Checker
+from .crowd_checker import CrowdChecker
+from .crowd_workload import LINK_BITS_PER_S, PORT_BITS_PER_S, CrowdWorkload
 from .deployment import Deployment
 from .history import History, read_history, write_history
 from .name_workload import NameWorkload
@@ -18,7 +20,8 @@ from .release_checker import ReleaseChecker
 from .release_workload import ReleaseWorkload
 from .workload import Workload
 
-WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload}
+WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload,
+             "crowd": CrowdWorkload}
 
 # docs/name-history.md has these limits. Their violations are printed, but do not change the exit code.
 EXPECTED_FAILURES = {"contended_progress"}
@@ -30,7 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
     parser.add_argument("--profile", choices=list(WORKLOADS), default="transfers",
                         help="transfers: many names of many sizes; names: a few contended names; "
-                        "releases: directories, deltas, channels and embargoes")
+                        "releases: directories, deltas, channels and embargoes; "
+                        "crowd: consoles that wait at full ports")
     parser.add_argument("--full-disks", action="store_true",
                         help="with --profile names, also fill the origins' disks; "
                         "it mounts file systems, so run it as root under `unshare --mount`")
@@ -46,6 +50,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> History:
     history = History(arguments.seed)
+    if arguments.profile == "crowd":
+        history.port_bits_per_s, history.link_bits_per_s = PORT_BITS_PER_S, LINK_BITS_PER_S
     is_contended = arguments.profile == "names"
     with Deployment(arguments.program.resolve(), directory, history,
                     max_origin_count=5 if is_contended else 4,
@@ -66,7 +72,8 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
 
 def check_history(history: History, stall_limit_s: float) -> int:
     """Prints the violations and a summary, and returns the exit code."""
-    checker = (ReleaseChecker if history.find_operations("channel set") else Checker)(history, stall_limit_s)
+    checker_type = ReleaseChecker if history.find_operations("channel set") else Checker
+    checker = (CrowdChecker if history.port_bits_per_s else checker_type)(history, stall_limit_s)
     violations = checker.find_violations()
     for violation in violations:
         label = "EXPECTED FAILURE" if violation.promise in EXPECTED_FAILURES else "VIOLATION"

@@ -177,6 +177,8 @@ class Deployment(contextlib.ExitStack):
         else:
             arguments = ["router", "--threads", self._random.choice([1, 2, 4]),
                          "--cache-size", self._random.choice(["1MiB", "4MiB", "16MiB", "256MiB"])]
+            if self.history.port_bits_per_s and node in self.edges:
+                arguments += ["--egress-limit", f"{self.history.port_bits_per_s}bit/s"]
             if self._random.random() < 0.5:
                 arguments += ["--disk-cache", data_directory,
                               "--disk-cache-size", self._random.choice(["16MiB", "128MiB"])]

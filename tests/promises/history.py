@@ -100,6 +100,10 @@ class History:
     lagging_origins: list[str] = field(default_factory=list)  # They did not catch up without faults.
     missed_switches: list[str] = field(default_factory=list)  # Released, but their channel did not follow.
 
+    # Only in the crowd profile: the limit of each edge router, and that of each console.
+    port_bits_per_s: int = 0
+    link_bits_per_s: int = 0
+
     def find_operations(self, kind: str, name: str | None = None) -> list[Operation]:
         return [operation for operation in self.operations
                 if operation.kind == kind and name in (None, operation.name)]
@@ -116,4 +120,5 @@ def read_history(path: Path) -> History:
                    [Fault(**row) for row in fields["faults"]],
                    [DaemonExit(**row) for row in fields["daemon_exits"]],
                    [StoreSnapshot(**row) for row in fields["store_snapshots"]],
-                   fields["unerased_paths"], fields["lagging_origins"], fields["missed_switches"])
+                   fields["unerased_paths"], fields["lagging_origins"], fields["missed_switches"],
+                   fields["port_bits_per_s"], fields["link_bits_per_s"])
