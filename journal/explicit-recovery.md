@@ -52,10 +52,23 @@ the slot, but omits its commit, and proposes the tombstone for the next slot. An
 **Three lost disks of seven cancelled a fetched name.** The earlier attempt delayed only the Commit, but holders also copy records from logs. They now do so only when the holders and the origins with the record are a majority.
 No log shows who holds an upload, so a holder also stores the record after 2 s if a majority answers.
 
+## What a review found
+
+Three faults were in the plan, and the linearizability checker could see none: it models one name at a time, and no content. Each was reproduced in `RecoveryTest` first.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| The recovery deleted the only copies of a renamed content | Records went in the order of their names, 24 per request. The tombstone of the old name erased the files before the new name's record arrived | A record that replaces a stored manifest follows those that need its content. A reservation on the origins would have left an upload that only `purge` removes |
+| A channel returned to a version that the studio had rolled back | After a switch and a rollback, the router's record has the backup's target, like a repeated `--at-release`. The switch was signed again, and was due | Such a record keeps the switch only while the switch's target is under embargo |
+| A lost postponement ended an embargo | The backup's release time had passed, so the recovery released the version. The dry run did not list it, and recovering origins refuse a new time | A past release time is removed and listed as `overdue`. Future ones are listed |
+
+On real processes, six mixes of current and 0.4.0 routers and consoles went through a restore with deltas, an unpublished base, a waiting preload, a `channel wait` and a running fetch.
+Every output was a published version, and every waiting command finished. A restarted router reports nothing, even with a disk cache, whose records may belong to another network.
+
 ## Cost, and what is open
 
 - An origin that returns alone no longer learns a withdrawal from a router, nor a record whose two copies are both unreadable. It still takes the key of a release.
 - A withdrawal that only an unreachable router has is lost. Before, it returned unless the name had changed.
 - A name that exists only in a store from the lost period returns with that store; see [the bug](bugs/records/later-backup-revives-lost-name.md).
-- A repeated `channel set --at-release` and a `channel set` to the current target leave the same record. The recovery keeps the switch in both cases, and lists it.
+- A repeated `channel set --at-release` and a `channel set` to the current target leave the same record. Before the release, the recovery keeps the switch in both cases, and lists it.
 - The change adds more lines than it removes. The gain is one rule for ordering records.

@@ -26,10 +26,12 @@ nlohmann::json describe_recovery(const RecoveryPlan& plan) {
   const auto add_change = [&](const char* outcome, const std::string& name, const std::string& state) {
     changes.push_back({{"outcome", outcome}, {"name", name}, {"state", state}});
   };
-  for (const RecordPointer& record : plan.imported_records)
-    add_change("imported", record->get_name(), describe_name_change(*record));
-  for (const RecordPointer& record : plan.lost_records)
-    add_change("lost", record->get_name(), describe_name_change(*record));
+  for (const auto& [outcome, records] :
+       {std::pair("imported", &plan.imported_records), std::pair("lost", &plan.lost_records),
+        std::pair("overdue", &plan.overdue_releases), std::pair("scheduled", &plan.scheduled_releases)}) {
+    for (const RecordPointer& record : *records)
+      add_change(outcome, record->get_name(), describe_name_change(*record));
+  }
   for (const NameRecord& record : plan.switches)
     add_change("scheduled", record.get_name(), describe_name_change(record));
   for (const std::string& name : plan.untrusted_names) add_change("skipped", name, "its key is not trusted");

@@ -79,11 +79,12 @@ Result<> RecoveryNode::prepare_requests() {
         "of them, or a majority with --allow-missing-origins",
         pages.size(), origin_count);
   }
+  const uint64_t unix_time = get_median_time(reports).value_or(0);
   // A lost epoch that nobody reports is in the past, because a restored origin answers only after a delay.
-  const uint64_t epoch = std::max(highest_epoch + 1, get_median_time(reports).value_or(0) / 1'000'000);
+  const uint64_t epoch = std::max(highest_epoch + 1, unix_time / 1'000'000);
   if (epoch > kMaxEpoch)
     return make_error(ErrorCode::kOther, "the epoch {} exceeds the limit of {}", epoch, kMaxEpoch);
-  Result<RecoveryPlan> plan = plan_recovery(evidence_, epoch, options_.private_keys);
+  Result<RecoveryPlan> plan = plan_recovery(evidence_, epoch, unix_time, options_.private_keys);
   RANKCAST_RETURN_IF_ERROR(plan);
   plan_ = std::move(*plan);
   for (const NameRecord& record : plan_->switches) requests_.emplace_back(ScheduledSwitch{record});

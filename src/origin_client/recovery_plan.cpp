@@ -10,6 +10,11 @@ std::optional<ContentReference> get_channel_target(const RecordPointer& record) 
   return pointer != nullptr ? std::optional(pointer->target) : std::nullopt;
 }
 
+std::optional<uint64_t> find_release_time(const NameRecord& record) {
+  const Manifest* manifest = record.get_manifest();
+  return manifest != nullptr && manifest->is_embargoed() ? manifest->get_scheduled_time() : std::nullopt;
+}
+
 bool has_withdrawn_content(const NameRecord& record) {
   return std::holds_alternative<Tombstone>(record.change) &&
          record.get_reference().content_id != kNoContentId;
@@ -17,8 +22,9 @@ bool has_withdrawn_content(const NameRecord& record) {
 
 class RecoveryPlanner {
  public:
-  RecoveryPlanner(const RecoveryEvidence& evidence, uint64_t epoch, std::span<const PrivateKey> private_keys)
-      : names_(&evidence.get_names()), plan_{.epoch = epoch} {
+  RecoveryPlanner(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
+                  std::span<const PrivateKey> private_keys)
+      : names_(&evidence.get_names()), unix_time_(unix_time), plan_{.epoch = epoch} {
     for (const PrivateKey& private_key : private_keys)
       private_keys_.emplace(derive_public_key(private_key).bytes, private_key);
   }
@@ -34,6 +40,7 @@ class RecoveryPlanner {
       }
     }
     for (const auto& [name, evidence] : *names_) RANKCAST_RETURN_IF_ERROR(sign_name(name, evidence));
+    order_other_records();
     return std::move(plan_);
   }
 
@@ -107,6 +114,11 @@ class RecoveryPlanner {
                            : record->sequence_number;
   }
 
+  /// Its release would follow at once and for good, although a lost change may have postponed it.
+  [[nodiscard]] bool is_overdue(const NameRecord& record) const {
+    return find_release_time(record).value_or(UINT64_MAX) <= unix_time_;
+  }
+
   [[nodiscard]] Result<NameRecord> sign_record(const NameRecord& record, uint64_t sequence_number) const {
     return find_private_key(record).map([&](const PrivateKey& private_key) {
       NameChange change = record.change;
@@ -116,12 +128,17 @@ class RecoveryPlanner {
         pointer->target_sequence_number = get_new_number(pointer->target.name);
         *pointer = sign_channel_pointer(*pointer, private_key);
       }
+      if (auto* manifest = std::get_if<Manifest>(&change); manifest != nullptr && is_overdue(record)) {
+        manifest->embargo->release_time.reset();
+        *manifest = sign_manifest(*manifest, private_key);
+      }
       return sign_name_record(sequence_number, std::move(change), RecordStage::kCommitted, private_key);
     });
   }
 
-  /// A repeat of `channel set --at-release` also repeats the channel's record, so only a record with another
-  /// target shows that the switch was cancelled.
+  /// A repeat of `channel set --at-release` also repeats the channel's record, so a record with the same
+  /// target cancels the switch only after the release. The switch has then been made and reverted, or
+  /// cancelled.
   [[nodiscard]] RecordPointer find_open_switch(const NameEvidence& evidence,
                                                const RecordPointer& record) const {
     const RecordPointer scheduled = evidence.switch_records.find_current_record();
@@ -129,10 +146,32 @@ class RecoveryPlanner {
     const bool is_open = scheduled && evidence.trusted_signatures.contains(scheduled->signature) &&
                          !evidence.stored_records.covers_record(*scheduled) &&
                          has_published_target(*scheduled->get_channel_pointer());
+    if (!is_open) return nullptr;
+    const ContentReference& target = scheduled->get_channel_pointer()->target;
     const bool is_cancelled =
         record != stored && (get_channel_target(record) != get_channel_target(stored) ||
-                             record->get_manifest() != nullptr || has_withdrawn_content(*record));
-    return is_open && !is_cancelled ? scheduled : nullptr;
+                             record->get_manifest() != nullptr || has_withdrawn_content(*record) ||
+                             !get_chosen_records(target.name).find_manifest(target)->is_embargoed());
+    return is_cancelled ? nullptr : scheduled;
+  }
+
+  /// An origin deletes a content with the last record that names it. A record that replaces a stored manifest
+  /// therefore follows the records that need its content. Those of a cycle stay adjacent.
+  void order_other_records() {
+    for (std::span<NameRecord> pending = plan_.other_records; !pending.empty();) {
+      std::set<ContentId> needed_ids;
+      for (const NameRecord& record : pending) {
+        if (record.get_manifest() != nullptr) needed_ids.insert(record.get_manifest()->content_id);
+      }
+      const auto deferred = std::ranges::stable_partition(pending, [&](const NameRecord& record) {
+        return std::ranges::none_of(
+            names_->at(record.get_name()).stored_records.list_manifests(), [&](const auto& stored) {
+              return !record.has_content(stored->content_id) && needed_ids.contains(stored->content_id);
+            });
+      });
+      if (deferred.size() == pending.size()) return;
+      pending = pending.last(deferred.size());
+    }
   }
 
   Result<> sign_name(const std::string& name, const NameEvidence& evidence) {
@@ -145,8 +184,11 @@ class RecoveryPlanner {
     }
     Result<NameRecord> signed_record = sign_record(*record, sequence_number);
     RANKCAST_RETURN_IF_ERROR(signed_record);
-    (record->get_channel_pointer() != nullptr ? plan_.channel_records : plan_.other_records)
-        .push_back(std::move(*signed_record));
+    const bool is_channel =
+        record->get_channel_pointer() != nullptr && !evidence.stored_records.is_published();
+    (is_channel ? plan_.channel_records : plan_.other_records).push_back(std::move(*signed_record));
+    if (find_release_time(*record))
+      (is_overdue(*record) ? plan_.overdue_releases : plan_.scheduled_releases).push_back(record);
     if (const RecordPointer scheduled = find_open_switch(evidence, record)) {
       Result<NameRecord> signed_switch = sign_record(*scheduled, sequence_number + 1);
       RANKCAST_RETURN_IF_ERROR(signed_switch);
@@ -156,6 +198,7 @@ class RecoveryPlanner {
   }
 
   const std::map<std::string, NameEvidence>* names_;
+  uint64_t unix_time_;
   std::map<std::array<uint8_t, kKeyBytes>, PrivateKey> private_keys_;
   std::map<std::string, RecordSet> chosen_records_;
   std::set<std::string> imported_names_;
@@ -178,9 +221,9 @@ void RecoveryEvidence::add_row(const RecoveryRow& row) {
     name.held_content_ids.insert(row.record.get_manifest()->content_id);
 }
 
-Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch,
+Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
                                    std::span<const PrivateKey> private_keys) {
-  return RecoveryPlanner(evidence, epoch, private_keys).make_plan();
+  return RecoveryPlanner(evidence, epoch, unix_time, private_keys).make_plan();
 }
 
 }  // namespace rankcast

@@ -34,19 +34,22 @@ struct RecoveryPlan {
   uint64_t epoch = 0;
 
   /// The origins must store these three lists in order. A channel's record cancels the earlier switch, and a
-  /// target's record withdraws the earlier channel.
+  /// target's record withdraws the earlier channel. A channel that replaces a content is among the other
+  /// records.
   std::vector<NameRecord> switches;
   std::vector<NameRecord> channel_records;
   std::vector<NameRecord> other_records;
 
   std::vector<RecordPointer> imported_records;  ///< The changes that return from routers.
   std::vector<RecordPointer> lost_records;      ///< The routers' changes whose content no origin has.
+  std::vector<RecordPointer> scheduled_releases;
+  std::vector<RecordPointer> overdue_releases;  ///< These lose their release times, and stay under embargo.
   std::vector<std::string> untrusted_names;     ///< These keep their records.
 };
 
-/// `epoch` must exceed that of every record. Fails with kUntrusted if `private_keys` lack a key that has
-/// signed a trusted record.
-Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch,
+/// `epoch` must exceed that of every record. `unix_time` is in microseconds. Fails with kUntrusted if
+/// `private_keys` lack a key that has signed a trusted record.
+Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
                                    std::span<const PrivateKey> private_keys);
 
 }  // namespace rankcast

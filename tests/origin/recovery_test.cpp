@@ -35,9 +35,9 @@ class RecoveryTest : public testing::Test, public ReleaseFixture {
     return cluster.change_name(make_read_request(name, kTestPrivateKey), all_origins).value();
   }
 
-  uint64_t set_channel(const std::string& target_name) {
+  uint64_t set_channel(const std::string& target_name, const std::string& channel_name = kStableChannel) {
     const NameChangeRequest request = make_channel_request(
-        kStableChannel, {target_name}, read_records(target_name), cluster.get_timestamp(), kTestPrivateKey);
+        channel_name, {target_name}, read_records(target_name), cluster.get_timestamp(), kTestPrivateKey);
     return cluster.change_name(request, all_origins).value().get_sequence_number();
   }
 
@@ -183,6 +183,66 @@ TEST_F(RecoveryTest, LostChangeOfTheTargetCancelsTheScheduledSwitch) {
   EXPECT_EQ(get_target_after_release(), "/studio/game/hotfix");
 }
 
+TEST_F(RecoveryTest, LostRollbackAfterTheScheduledSwitchStays) {
+  stage_next_version();
+  back_up_stores();
+  ASSERT_EQ(get_target_after_release(), kNextName);
+  set_channel(kTestName);
+  restore_stores();
+  EXPECT_THAT(recover_history().switches, IsEmpty());
+  network.run_for(3s);
+  EXPECT_EQ(resolve_name(kStableChannel, router_host).value().name, kTestName);
+}
+
+TEST_F(RecoveryTest, LostPostponementDoesNotEndTheEmbargo) {
+  const auto schedule_release = [&](Duration delay) {
+    return cluster.change_name(
+        make_release_request({kNextName}, cluster.get_timestamp() + (delay / 1us), kTestPrivateKey),
+        all_origins);
+  };
+  network.stop_node(router_host);
+  stage_next_version();
+  ASSERT_THAT(schedule_release(30s), is_success());
+  back_up_stores();
+  ASSERT_THAT(schedule_release(3600s), is_success());
+  restore_stores();
+  EXPECT_THAT(list_record_names(recover_history({.is_dry_run = true}).scheduled_releases),
+              ElementsAre(kNextName));
+  network.run_for(30s);
+  EXPECT_THAT(list_record_names(recover_history().overdue_releases), ElementsAre(kNextName));
+  network.run_for(3s);
+  EXPECT_TRUE(read_records(kNextName).find_manifest({kNextName})->is_embargoed());
+  router_host = add_router(all_origins);
+  EXPECT_EQ(get_target_after_release(), kNextName);
+}
+
+/// kTestName is withdrawn after its content has got another name. The parameter is its next record.
+enum class Replacement : uint8_t { kTombstone, kChannel, kOtherContent };
+class RenamedContentTest : public RecoveryTest, public testing::WithParamInterface<Replacement> {};
+
+INSTANTIATE_TEST_SUITE_P(Replacements, RenamedContentTest,
+                         testing::Values(Replacement::kTombstone, Replacement::kChannel,
+                                         Replacement::kOtherContent));
+
+TEST_P(RenamedContentTest, RecoveryKeepsTheContentOfAnImportedName) {
+  // These sort between the two names, which are then in different requests.
+  for (size_t index = 0; index < kMaxRecoveredRecordCount; ++index)
+    ASSERT_THAT(cluster.publish_content({}, all_origins, fmt::format("/studio/i/{}", index)), is_success());
+  back_up_stores();
+  ASSERT_THAT(cluster.publish_content(content, all_origins, "/studio/renamed"), is_success());
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins), is_success());
+  if (GetParam() == Replacement::kChannel) {
+    set_channel("/studio/renamed", kTestName);
+  } else if (GetParam() == Replacement::kOtherContent) {
+    ASSERT_THAT(cluster.publish_content({}, all_origins), is_success());
+  }
+  restore_stores();
+  EXPECT_THAT(list_record_names(recover_history().imported_records),
+              testing::UnorderedElementsAre(kTestName, "/studio/renamed"));
+  network.run_for(3s);
+  EXPECT_TRUE(cluster.serves_content(all_origins, content, "/studio/renamed"));
+}
+
 TEST_F(RecoveryTest, MissingOriginNeedsTheOptionAndCatchesUpLater) {
   back_up_stores();
   ASSERT_THAT(cluster.publish_content(make_content(1001), all_origins, kNextName), is_success());
@@ -236,8 +296,8 @@ TEST_F(RecoveryTest, SeveralPagesOfNamesAreSignedAgain) {
     request.records.push_back(
         sign_name_record(1, make_tombstone({fmt::format("/studio/{}", index)}, 1, kTestPrivateKey),
                          RecordStage::kCommitted, kTestPrivateKey));
-    if (request.records.size() == 20)
-      ASSERT_THAT(cluster.send_store_request(0, std::exchange(request, {})), is_success());
+    if (request.records.size() < 20) continue;
+    ASSERT_THAT(cluster.send_store_request(0, std::exchange(request, {})), is_success());
   }
   back_up_stores();
   restore_stores();

@@ -28,6 +28,10 @@ def have_changes_returned():
     return release_times == {"/game/postponed": "2100-03-01T17:00:00Z"}
 
 
+def count_imported_changes():
+    return sum(change["outcome"] == "imported" for change in recover_history(origins, "--dry-run")["changes"])
+
+
 def back_up_stores():
     for origin in origins:
         stop_daemon(origin)
@@ -72,7 +76,7 @@ for origin in origins:
     restart_daemon(origin)
     wait_until_ready(origin)
 router.process.send_signal(signal.SIGCONT)
-require_condition(wait_until(lambda: len(recover_history(origins, "--dry-run")["changes"]) == len(NAMES), 30),
+require_condition(wait_until(lambda: count_imported_changes() == len(NAMES), 30),
                   "the router has not reported both changes")
 recover_history(origins)
 has_changes = wait_until(have_changes_returned, 30)
