@@ -1,1 +1,1 @@
-rankcast_add_benchmark(congestion rankcast_face rankcast_network)
+rankcast_add_benchmark(congestion rankcast_face rankcast_network CLI11::CLI11)

@@ -100,6 +100,12 @@ class FaceFlow final : FaceListener, SliceHandler {
   /// Requires a session.
   void set_background(bool is_background) { receiver_.set_background(face_id_, is_background); }
 
+  /// An idle flow sends no further Interests. Requires a session.
+  void set_idle(bool is_idle) {
+    is_idle_ = is_idle;
+    send_interests();
+  }
+
   [[nodiscard]] LinkEstimate get_estimate() const { return receiver_.get_link_estimate(face_id_); }
 
  private:
@@ -117,7 +123,7 @@ class FaceFlow final : FaceListener, SliceHandler {
     const double horizon_s = 0.3 + (8 * to_seconds(receiver_.find_face(face_id_)->smoothed_rtt));
     Interest interest;
     interest.counts.fill(kGenerationSize);
-    while (outstanding_count_ < 500 + (horizon_s * get_estimate().delivery_rate_pps) &&
+    while (!is_idle_ && outstanding_count_ < 500 + (horizon_s * get_estimate().delivery_rate_pps) &&
            receiver_.send_interest(face_id_, interest, 0)) {
       outstanding_count_ += static_cast<double>(sum_counts(interest.counts));
     }
@@ -136,6 +142,7 @@ class FaceFlow final : FaceListener, SliceHandler {
   ScaledClockNode receiver_node_;
   FaceId face_id_;
   double outstanding_count_ = 0;
+  bool is_idle_ = false;
 };
 
 /// A model of TCP CUBIC's window. The receiver acknowledges each packet, and nothing is retransmitted.
