@@ -58,7 +58,8 @@ class FlowRun {
     const bool has_idle_face = case_.idle_duration > 0s;
     const auto flow_count = static_cast<double>(flows_.size() + case_.bottleneck.downlink.tcp_flows.count -
                                                 (has_idle_face ? 1 : 0));
-    const auto measured = std::span(byte_counts).last(has_idle_face ? 1 : flows_.size());
+    const size_t face_count = case_.background_count > 0 ? case_.background_count : flows_.size();
+    const auto measured = std::span(byte_counts).last(has_idle_face ? 1 : face_count);
     const double mean_bytes =
         std::reduce(measured.begin(), measured.end()) / static_cast<double>(measured.size());
     const LinkModel& last_link = network_.get_link_model(flows_.back().get_link(), Direction::kDownlink);
@@ -83,7 +84,8 @@ class FlowRun {
     }
     schedule_stalls();
     network_.run_for(case_.warm_up / 2);
-    if (case_.is_background) flows_.back().set_background(true);
+    for (size_t index = flows_.size() - case_.background_count; index < flows_.size(); ++index)
+      flows_[index].set_background(true);
     network_.run_for(case_.warm_up / 2);
     if (case_.idle_duration == 0s) return;
     flows_.back().set_idle(true);

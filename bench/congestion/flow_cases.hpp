@@ -18,7 +18,7 @@ struct FlowCase {
   Duration duration = 20s;
   size_t sender_count = 1;  ///< Their probes are not synchronized.
   double clock_rate_error = 0;
-  bool is_background = false;
+  size_t background_count = 0;  ///< The last faces. If there are any, only they are measured.
 
   StallTarget stall_target = StallTarget::kNone;
   Duration stall_duration = 25ms;
@@ -122,6 +122,17 @@ inline FlowCase sample_deep_case(Random& random) {
   return result;
 }
 
+inline FlowCase sample_jitter_case(Random& random) {
+  FlowCase result = sample_deep_case(random);
+  result.bottleneck.downlink.jitter = sample_duration(random, 2ms, 30ms);
+  return result;
+}
+
+inline FlowCase set_background(FlowCase result) {
+  result.background_count = std::max<size_t>(1, result.access_links.size());
+  return result;
+}
+
 /// A port serves 3 to 8 faces at nearly the rates of their links, and replaces one by a face that has waited.
 inline FlowCase sample_resume_case(Random& random) {
   const size_t served_count = 3 + random.sample_below(6);
@@ -146,12 +157,15 @@ inline std::vector<FlowClass> list_flow_classes() {
       {"alone-bursts", [](Random& random) { return sample_single_case(random, 0.04, 0.1, 8); }},
       {"alone-heavy-loss", [](Random& random) { return sample_single_case(random, 0.15, 0.3); }},
       {"alone-policer", [](Random& random) { return add_policer(sample_single_case(random, 0, 0.04)); }},
-      {"alone-jitter",
+      {"alone-long",
        [](Random& random) {
          FlowCase result = sample_deep_case(random);
-         result.bottleneck.downlink.jitter = sample_duration(random, 2ms, 30ms);
+         result.bottleneck.downlink.delay = result.bottleneck.uplink.delay =
+             sample_duration(random, 75ms, 200ms);
+         result.bottleneck.downlink.jitter = 300us;
          return result;
        }},
+      {"alone-jitter", sample_jitter_case},
       {"alone-cellular", sample_cellular_case},
       {"alone-fast-clock",
        [](Random& random) {
@@ -167,6 +181,11 @@ inline std::vector<FlowClass> list_flow_classes() {
        }},
       {"stall-sender",
        [](Random& random) { return add_stalls(random, sample_deep_case(random), StallTarget::kSender); }},
+      {"stall-short-buffer",
+       [](Random& random) {
+         return add_stalls(random, set_queue(sample_deep_case(random), QueueKind::kFifo, 10ms),
+                           StallTarget::kSender);
+       }},
       {"stall-receiver",
        [](Random& random) { return add_stalls(random, sample_deep_case(random), StallTarget::kReceivers); }},
       {"stall-link",
@@ -225,12 +244,24 @@ inline std::vector<FlowClass> list_flow_classes() {
       {"crowd-bbr", [](Random& random) { return add_tcp_flows(random, sample_crowd_case(random), kBbr); }},
       {"crowd-cubic",
        [](Random& random) { return add_tcp_flows(random, sample_crowd_case(random), kCubic); }},
-      {"background-cubic",
-       [=](Random& random) {
-         FlowCase result = add_tcp_flows(random, sample_clean(random), kCubic);
-         result.is_background = true;
+      {"background-jitter", [](Random& random) { return set_background(sample_jitter_case(random)); }},
+      {"background-cellular", [](Random& random) { return set_background(sample_cellular_case(random)); }},
+      {"background-only-crowd", [](Random& random) { return set_background(sample_crowd_case(random)); }},
+      {"background-in-crowd",
+       [](Random& random) {
+         FlowCase result = sample_crowd_case(random);
+         result.background_count = 1;
          return result;
        }},
+      {"background-bbr",
+       [=](Random& random) { return set_background(add_tcp_flows(random, sample_clean(random), kBbr)); }},
+      {"background-aqm",
+       [=](Random& random) {
+         const QueueKind queue = sample_aqm(random);
+         return set_background(add_tcp_flows(random, set_queue(sample_clean(random), queue, 200ms), kCubic));
+       }},
+      {"background-cubic",
+       [=](Random& random) { return set_background(add_tcp_flows(random, sample_clean(random), kCubic)); }},
   };
 }
 
