@@ -34,6 +34,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Random loss above 10% in a group](heavy-random-loss.md)
 - [A share beside TCP](tcp-competition.md)
 - [Clocks that run at different rates](clock-rate.md)
+- [An oscillation on long paths](long-paths.md)
+- [Background mode](background-mode.md)
 - [Links whose rate varies quickly](varying-links.md)
 - [One share for a console over TCP](tcp-sharing.md)
 - [Limits at the sender](sender-limits.md)

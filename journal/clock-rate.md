@@ -33,8 +33,18 @@ show the 0.7 ms by which each pause undercuts the base delay. The Data timestamp
 
 ## Stalls
 
-Stalls of 25 ms at the receiver, every 0.1 to 1 s, cost at most 1%. At the sender they idle the link, because the queue holds 3 ms: the median link has 0.92, and one that stalls for a
-quarter of the time has 0.80. A target of 28 ms gave only 0.82, because the rate may exceed the link's by just 1%, so the queue does not refill between stalls.
+Stalls of 25 ms at the receiver, every 0.1 to 1 s, cost at most 1%. At the sender they idled the link, because the queue holds 3 ms. The receiver now measures them in the timestamps, and asks for a queue that covers all but 4% of the time.
+
+| 20 links, stalled for 2 to 25% of the time | Worst and median utilization | Median p95 queue, ms |
+|---|---|---|
+| Before | 0.84, 0.92 | 15 |
+| The longer queue alone. At 1% above the link's rate, it does not refill between stalls | 0.83, 0.92 | 14 |
+| A late sender catches up by the standing queue, alone | 0.84, 0.92 | 15 |
+| Both, and 10% above the link's rate below the reserve | 0.91, 0.96 | 21 |
+| ... and the sender catches up by the reserve instead of the mean queue (kept) | 0.93, 0.95 | 23 |
+
+Catching up is a flag in the congestion report. As a rule of the sender it also applied after idle time, and in crowds it lowered the slowest face from 0.74 to 0.56 of the mean, with up to 12% drops.
+A sender seems late until it has received a higher rate, so start-up first counted as stalls. Shared links and buffers of 10 ms have no reserve, and keep 0.84 in the worst case.
 
 ## Long bursts
 

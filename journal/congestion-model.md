@@ -1,12 +1,15 @@
 # A controller on a published model
 
-**Question.** The controller has 2,800 lines and about 150 constants, many of them fitted in the simulator. Would a much simpler one, on a published model, do as well?
+**Question.** The controller's laws and estimators have about 1,500 lines and 124 constants, many of them fitted in the simulator. Would a much simpler one, on a published model, do as well, now that routers order their ports?
 
-`bench/congestion/bbr_controller.hpp` is BBR version 3 at the receiver, in 228 lines with 15 named constants. It subtracts the random loss that its slow phases show, and a coupled face probes in proportion to its rate.
-`ExperimentHooks::make_controller` selects it, and `congestion_benchmark` runs it. It follows the draft's phases from their description, and is untuned. Copa was not built: it needs the same base delay and mode switch that
-make the present controller complex.
+**Answer.** On ordinary links, in crowds and in the main job, yes. But it collapses on some links where TCP works, and each repair rebuilt a part of the present controller. The present one stays.
 
-Simulated endless flows, 12 seeded links per class: 5 to 120 Mbit/s, 5 to 200 ms, buffers of 5 ms to 1 s. The BBR columns differ in the most loss that they accept as random.
+Figures are simulated unless they say otherwise. `congestion_benchmark` runs the endless flows. Both alternatives follow their models from memory, and copy no code.
+
+## BBR version 3
+
+It ran at the receiver, in 228 lines, and subtracted the random loss that its slow phases showed. It was not tuned. The commit "Run the congestion benchmark on 31 classes of seeded links" removed it.
+Each class had 12 links, and the columns differ in the most loss that BBR accepted as random.
 
 | Class | Figure | Present | BBRv3, 0% | 10% | 35% |
 |---|---|---|---|---|---|
@@ -21,14 +24,45 @@ Simulated endless flows, 12 seeded links per class: 5 to 120 Mbit/s, 5 to 200 ms
 | The same, policer | | 0.90; 3.2% | 0.48; 4.6% | 0.37; 15% | 0.22; 33% |
 | The same, 15 to 30% loss | | 0.93; 0% | 0.58; 0% | 0.58; 4.3% | 0.19; 22% |
 
-**Result so far.** The present controller stays. BBR alone on a link is nearly as fast, and better on cellular links, but it misses the goal of 25 ms for a game's packets. In a crowd it fails: one flow's slow phase does not
-end the overload of the others, so it learns their congestion as random loss. Whatever it accepts as random, the crowd then drops. The synchronized pause is what separates the two, and much of the
-present complexity follows from it.
+Its probes miss the goal of 25 ms for a game's packets by design. In a crowd, one flow's slow phase does not end the overload of the others, so it learns their congestion as random loss.
+Any controller needs the senders' common pause for that.
 
-**Not measured.** Whole fetches, kernel links, coupled faces, and ordered service. Ordering removes the crowd from a router's port, but not from shared access links. The next experiment is BBR whose slow phase
-is the senders' common pause, which needs no new wire format.
+## FAST TCP's law
 
-## Background mode
+The commit "Add a controller on FAST TCP's law, as an experiment" has it: 312 lines and 27 constants, selected in all programs by an environment variable. It shares the sampler, the dispersion and the clock correction with the present one.
 
-A face in the background ignores competitors and groups. It has no target delay beyond the noise. That left it a median of 0.43 shares beside other consoles, and up to 2.3 beside CUBIC. Lowering its rate by 40% per second while a shared link has a queue gave
-0.03 beside consoles, 0.07 beside BBR and 0.05 beside CUBIC, at most 0.32, and 1.00 of an idle link. A lower loss target changed nothing. With the usual target delay, it took most of 1 of 12 links with an AQM from CUBIC.
+- The pacing rate is the arrival rate, corrected by the error of the queueing delay. The target falls with the logarithm of the rate, as in Poseidon. The queue therefore encodes the fair rate, and no pulse is needed.
+- After significant loss, the rate may exceed the delivery rate only by the random loss and a growing margin. The common pause shows the base delay and the random loss.
+- As in Copa, a queue that never drains selects a competitive mode. It uses TFRC's equation, or 42% of the link if that implies too many flows.
+- Coupled faces add their rates in the target, and the sender's hint equalizes a group.
+
+| Step | Effect |
+|---|---|
+| First version | Equal to the present controller alone and behind a FIFO. A shared policer dropped 39%: a face that had learned the overload as random loss saw no limit |
+| A loss margin of 0.9 standard errors instead of 1.5 | 2% drops there, but 0.90 instead of 0.97 of the worst link with burst loss |
+| Loss with queueing noise counts as a competitor | Links below 0.7 shares beside BBR behind an AQM: 7 of 12 to 0 or 1 |
+| A group that shortens its own queue leaves the competitive mode | Without it, faces took each other for TCP and filled 190 ms of buffer. One link of 12 still does |
+| 170 pairs of simultaneous perturbation on 23 constants | No visible gain. No constant moved by more than two thirds |
+| A new base delay after a pause without effect; a reserve for varying links | Cellular links: 0.74 of the capacity at a p95 queue of 69 ms, 0.84 at 107, 0.90 at 164. The present controller has 0.91 at 197, so both are on one curve |
+
+The comparison used seeds that no tuning had. The first three blocks lack the last step, and the main job also lacks the tuning.
+
+| Workload | Figure | Present | FAST |
+|---|---|---|---|
+| Main job, `32-cores`, seed 1 | Mean over the ordered schedule; p99 `pooled_stretch` | 1.149; 1.17 | **1.133; 1.15** |
+| 48 kernel links up to 100 Mbit/s, real processes, one run | Starved; excessive | **0**; 9 | 2; 8 |
+| Endless flows, 24 links per class: alone | Worst utilization; median p95 queue, ms | 1.00; 15 | 1.00; 9 |
+| ... with a fast clock, or cellular | Worst utilization | 1.00, 0.77 | 0.55, 0.53 |
+| ... crowd behind a FIFO | Slowest face over the mean, worst link | 0.88 | 0.90 |
+| ... crowd behind a 5 ms buffer | Drops: median, worst | 7.2%, 8.9% | 2.6%, 15% |
+| ... routers that probe at different times | Slowest face, worst link | 0.23 | **0.01** |
+| ... beside BBR; on cellular links | Lowest share | 0.25; 0.80 | **0.02; 0.00** |
+| ... crowd beside CUBIC | Links below 0.7 shares | 1 | 10 |
+| `sweep_sharing.py mixed`, 8 seeds | p50 and p99 `fair_stretch` | 1.12, 1.58 | 1.14, 1.70 |
+| `sweep_links.py classes`, 5 seeds | Worst stretch: short buffer, changing rate, changing delay | 1.04, 1.20, 1.08 | **6.4**, 1.56, 1.40 |
+| | ... round trips of 0.3 to 1 s | 1.22 | 1.10 |
+| `congestion_test` | Failed tests, of 152 | 0 | 25 |
+
+The main job's difference is from one seed, and the job varies by as much between real runs. The tests were written for the present controller, which favors it.
+
+**What the comparison taught.** A fifth of the code gives nearly all of the mean result, and the rest buys the worst cases. It also showed that the present controller [oscillated on long paths](long-paths.md).

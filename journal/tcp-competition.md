@@ -72,6 +72,25 @@ Simulated, 24 seeded links per class. Cells are the lowest share, and the links 
   A face now ignores its hint if the pauses show no more than its own share, and then corrects its rate in one step: 1.43.
 - The members of unconnected routers take each other for BBR. A count that grows with the square of the loss above 11% keeps their drops at 23% (17% in 0.4.0, 28% with a fixed count).
 
+## A second attempt on the excess
+
+On 48 further links (seeds 201 to 248, up to 100 Mbit/s), none was starved and 9 were excessive. All 9 had three or more flows: 6 BBR and 3 CUBIC; 5 behind a buffer below a third of the round trip, and 2 behind a policer.
+We then chose 28 links without random loss, 25 of them with several flows, and ran each variant once.
+
+| Variant | Excessive links, of 28 | Simulated, of 160 |
+|---|---|---|
+| As it is | 17 | 49 |
+| The cap is 1.05 times the estimate instead of 1.2, and the variation of the delay excludes that of the base delay | 18 | |
+| ... and a cap that falls by 20% in each period with loss at a long queue, and otherwise rises by 15% | 19 | 42 |
+
+Neither was kept. One link varies by up to two times between runs, so the simulated gain may exist, but it is far from the goal. Traces show two limits of information:
+
+- In a buffer of a few packets per flow, TCP refills the queue during each pause. The face measures 5 to 13% loss there, as it does on a private link with random loss, and keeps the link. If it did recognize the overflow,
+  eight CUBIC flows would still cause the same loss as one BBR flow, and need half of its share.
+- In a deep buffer, CUBIC has one loss event in 3 to 5 s. Six flows gave a count of 0.5 to 2.4 in their first 30 s.
+
+The delay of the packet before each gap would tell an overflow from random loss without a pause. That is untried.
+
 ## Not built
 
 Emulating BBR would meet the lower goal by construction. But a BBR flow in the console's place got 0.27 to 5.7 shares, and our [BBRv3](congestion-model.md) exceeded 2 shares on most links.

@@ -16,6 +16,7 @@ constexpr double kReferenceLoss = 0.009;
 constexpr double kMinTargetDelaySeconds = 0.0015;
 
 constexpr double kMinPrivateLinkShare = 0.93;
+constexpr double kMinPeakLinkShare = 0.9;
 constexpr double kMaxDispersionError = 0.15;
 
 constexpr double kLossWindowPackets = 160;
@@ -30,7 +31,8 @@ constexpr double kPacketsPerFeedback = 24;
 
 double PathModel::get_target_delay_s() const {
   const double noise_s = std::max(kMinTargetDelaySeconds, kTargetDelayPerJitter * jitter_s);
-  if (is_background) return noise_s;
+  // Jitter beside regular dispersion comes from the traffic to which a face in the background yields.
+  if (is_background) return is_dispersion_regular() ? kMinTargetDelaySeconds : noise_s;
   return noise_s + reserve_delay_s +
          (kReferenceDelaySeconds * std::sqrt(kReferenceRatePps / get_goodput_pps()));
 }
@@ -81,6 +83,8 @@ double PathModel::get_link_share() const {
 }
 
 bool PathModel::is_link_shared() const { return get_link_share() < kMinPrivateLinkShare; }
+
+bool PathModel::has_private_link() const { return peak_rate_pps >= kMinPeakLinkShare * link_rate_pps; }
 
 bool PathModel::is_queue_empty() const { return queue_delay_s < kEmptyQueueFraction * get_target_delay_s(); }
 

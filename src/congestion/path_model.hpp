@@ -31,6 +31,9 @@ inline constexpr double kRateSmoothingLoops = 0.81;
 /// How long peaks, overflows and the growth of a competitor are remembered.
 inline constexpr double kMemorySeconds = 6.2;
 
+/// The most queue that a varying link or a stalling sender adds to the target delay.
+inline constexpr double kMaxReserveSeconds = 0.03;
+
 /// Rates count lost packets too.
 struct PathModel {
   bool is_in_startup = true;
@@ -49,7 +52,8 @@ struct PathModel {
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
   double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
   double jitter_s = 0;
-  double reserve_delay_s = 0;   ///< See RateVariationMeter.
+  double reserve_delay_s = 0;   ///< See RateVariationMeter. It is at least `stall_reserve_s`.
+  double stall_reserve_s = 0;   ///< See SenderStallMeter.
   bool is_buffer_full = false;  ///< See QueueEstimator::is_buffer_full().
 
   double random_loss = 0;              ///< At most kSupportedLoss.
@@ -110,6 +114,9 @@ struct PathModel {
   /// Returns the fraction of the slowest link that this flow uses.
   [[nodiscard]] double get_link_share() const;
   [[nodiscard]] bool is_link_shared() const;
+
+  /// Returns whether this flow has recently had its slowest link for itself.
+  [[nodiscard]] bool has_private_link() const;
   [[nodiscard]] bool is_queue_empty() const;
 
   /// Returns whether loss limits the rate before the queue reaches its target.

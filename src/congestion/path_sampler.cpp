@@ -96,6 +96,8 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   const double paced_spacing_s = static_cast<double>(burst_packets) / allowance.pacing_rate_pps;
   const bool was_sender_idle =
       arrival.is_application_limited || send_spacing_s > kMaxSendSpacingRatio * paced_spacing_s;
+  if (was_sender_idle && !arrival.is_application_limited)
+    sample_.sender_stall_s = std::max(sample_.sender_stall_s, send_spacing_s - paced_spacing_s);
   sample_.active_duration_s +=
       was_sender_idle ? std::min(arrival_spacing_s, paced_spacing_s) : arrival_spacing_s;
 }

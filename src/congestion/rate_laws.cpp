@@ -13,6 +13,10 @@ constexpr double kDelayGain = 1.2;
 constexpr double kMaxStep = 0.51;
 constexpr double kMaxLossStep = 0.31;
 
+/// The drift's step grows with the loop delay only up to this. On a longer path, the swing of the queue from
+/// one step would distort the next probe, and sustain an oscillation.
+constexpr double kMaxDriftLoopSeconds = 0.1;
+
 /// The limit on one increase towards an earlier share of the link.
 constexpr double kMaxLinkRateGain = 3;
 
@@ -38,10 +42,11 @@ double DelayLaw::update_rate(const PathSample& sample, const PathModel& model, d
   const double loop_count = sample.was_sender_idle() ? 0 : sample.duration_s / loop_delay_s;
   boost_ = is_probing ? std::min(boost_ * std::exp2(loop_count), 1e6) : 1;
   // Other flows never lower a rate at which the queue is empty.
-  if (drift < 0) drift *= std::min(1.0, model.queue_delay_s / target_delay_s);
-  const double step = std::clamp(
-      (boost_ * kDelayGain * error_s / loop_delay_s) + ((1 + kRateSmoothingLoops) * loop_delay_s * drift),
-      -kMaxStep / (1 + kMaxStep), kMaxStep);
+  if (drift < 0 && !model.is_background) drift *= std::min(1.0, model.queue_delay_s / target_delay_s);
+  const double step =
+      std::clamp((boost_ * kDelayGain * error_s / loop_delay_s) +
+                     ((1 + kRateSmoothingLoops) * std::min(loop_delay_s, kMaxDriftLoopSeconds) * drift),
+                 -kMaxStep / (1 + kMaxStep), kMaxStep);
   const double rate_pps = std::min(model.rate_pps, model.max_link_rate_pps) * (1 + step);
   if (!model.is_queue_empty()) return rate_pps;
 

@@ -20,7 +20,6 @@ constexpr double kMinMeanSlope = 0.04;
 // The delay shows only decreases of the rate while the queue is often empty, so the gain is above 1. The
 // queue at a decrease is a multiple of the reserve (journal/varying-links.md).
 constexpr double kReserveGain = 6;
-constexpr double kMaxReserveSeconds = 0.03;
 
 }  // namespace
 

@@ -29,7 +29,6 @@ constexpr double kMaxGroupBurstIntervalSeconds = 0.05;
 constexpr double kGroupJitterSeconds = 0.0006;
 
 constexpr double kFullBufferLoss = 0.02;
-constexpr double kMinPeakLinkShare = 0.9;  ///< Of a flow that has its slowest link for itself.
 
 // Pacing controls the queue. The window only stops a sender that has lost this many feedback packets in a
 // row.
@@ -56,7 +55,7 @@ double compute_burst_packets(const PathModel& model) {
   const double buffer_packets = std::max(kSafeBurstPackets, 1.5 * model.mean_queue_delay_s * model.rate_pps);
   const bool may_fill_buffer = !model.is_in_startup && model.time_since_overflow_s > 2 * kMemorySeconds &&
                                model.mean_queue_delay_s > model.get_target_delay_s() / 2;
-  if (model.peak_rate_pps < kMinPeakLinkShare * model.link_rate_pps) {
+  if (!model.has_private_link()) {
     const double short_packets =
         std::clamp(std::min(kSharedBurstSeconds * model.link_rate_pps, buffer_packets), 2.0, max_packets);
     // In a crowd, the slowest link is often not the shared one. The jitter shows how much bursts delay
@@ -69,7 +68,7 @@ double compute_burst_packets(const PathModel& model) {
 
 double compute_min_burst_packets(const PathModel& model) {
   if (model.is_in_startup || model.congestion_loss > kFullBufferLoss) return 1;
-  if (model.peak_rate_pps >= kMinPeakLinkShare * model.link_rate_pps)
+  if (model.has_private_link())
     return std::min(kSlowBurstPackets, kMaxSlowBurstIntervalSeconds * model.rate_pps);
   const bool has_group_queue = model.hint_pps > 0 && !model.is_loss_limited &&
                                model.mean_queue_delay_s > model.get_target_delay_s() / 2;
@@ -125,10 +124,14 @@ ProbePlan compute_probe_plan(const PathModel& model, double pulse_s) {
     return from_seconds(std::min(time_s, to_seconds(kMaxProbePause)));
   };
   // Without a share to find, the pulse only restores the queue.
+  const bool restores_stalls = model.stall_reserve_s > 0 && pulse_s == 0;
+  const double queue_s =
+      std::max(model.mean_queue_delay_s, model.is_loss_limited ? 0 : model.stall_reserve_s);
   return {.pause = limit_time(model.mean_queue_delay_s + margin_s),
           .depth = depth,
-          .pulse = limit_time(pulse_s > 0 ? pulse_s : model.mean_queue_delay_s),
-          .has_return_pause = pulse_s > 0};
+          .pulse = limit_time(pulse_s > 0 ? pulse_s : queue_s),
+          .has_return_pause = pulse_s > 0,
+          .restores_stalls = restores_stalls};
 }
 
 }  // namespace rankcast

@@ -17,7 +17,7 @@ constexpr double kProbeGain = 0.14;
 constexpr double kUngroupedProbeGain = 0.45;
 constexpr double kHintGain = 1.25;
 
-/// A face in the background gives up this part of its rate per second, while a shared link has a queue.
+/// A face in the background gives up this part of its rate per second, beside other traffic.
 constexpr double kBackgroundDrift = 0.5;
 
 constexpr double kErrorMemory = 0.53;
@@ -31,6 +31,16 @@ uint8_t quantize_delay(double delay_s) {
   // The lowest and the highest values stay apart from kNoSignature and kLossSignature.
   return static_cast<uint8_t>(
       std::clamp(kZeroValue + (delay_s / kSignatureUnitSeconds), 2.0, kLossSignature[0] - 2.0));
+}
+
+/// Returns the evidence of traffic that is not in the background, from 0 to 1.
+double estimate_foreign_load(const PathModel& model) {
+  if (!model.is_link_shared()) return 0;
+  // A buffer that is always full hides its queue in the base delay.
+  if (model.has_queueing_noise() && (model.is_loss_limited || model.is_buffer_full)) return 1;
+  // On a link with jitter, faces in the background reach their target by themselves.
+  const double own_fraction = model.is_dispersion_regular() ? 0.5 : 1;
+  return std::clamp((model.mean_queue_delay_s / model.get_target_delay_s()) - own_fraction, 0.0, 1.0);
 }
 
 }  // namespace
@@ -64,7 +74,7 @@ void ShareEstimator::add_probe(const ProbeResult& probe, const PathModel& model)
 }
 
 double ShareEstimator::compute_drift(const PathModel& model) const {
-  if (model.is_background) return model.is_link_shared() ? -kBackgroundDrift : 0;
+  if (model.is_background) return -kBackgroundDrift * estimate_foreign_load(model);
   if (model.hint_pps == 0 || !model.is_link_shared() || model.is_buffer_short())
     return kUngroupedProbeGain * mean_error_;
   return (kProbeGain * mean_error_) + (kHintGain * model.compute_hint_error());

@@ -95,8 +95,10 @@ class Pacer {
     const auto burst_packets = static_cast<double>(burst_packets_);
     const double late_packets =
         busy_burst_limit_ ? std::min<double>(get_late_burst_limit(), rate_pps_ * to_seconds(lateness_)) : 0;
+    const Duration max_lateness =
+        std::max(kMaxLateness, probe_plan_.restores_stalls ? probe_plan_.pulse : 0ns);
     const double capacity =
-        burst_packets + late_packets + (rate_pps_ * to_seconds(used_slack + kMaxLateness));
+        burst_packets + late_packets + (rate_pps_ * to_seconds(used_slack + max_lateness));
     const double sending_time_s =
         probe_plan_.compute_sending_time_s(to_probe_clock(update_time_), to_probe_clock(now));
     tokens_ = std::min(capacity, tokens_ + (rate_pps_ * sending_time_s));

@@ -9,6 +9,7 @@ constexpr Duration kProbeTimeUnit = 256us;
 constexpr double kProbeDepthUnit = 1.0 / 512;
 constexpr uint8_t kLinkUseMask = 0x03;
 constexpr uint8_t kReturnPauseFlag = 0x04;
+constexpr uint8_t kRestoresStallsFlag = 0x08;
 
 /// The one reserved byte of a report or a hint that is not 0. Earlier releases divide by it.
 constexpr uint8_t kReservedWeight = 32;
@@ -33,7 +34,8 @@ void write_congestion_report(ByteWriter& writer, const CongestionReport& report)
   write_probe_time(writer, report.probe_plan.pulse);
   writer.write_integer(report.signature[0]);
   writer.write_integer<uint8_t>(static_cast<uint8_t>(report.link_use) |
-                                (report.probe_plan.has_return_pause ? kReturnPauseFlag : 0));
+                                (report.probe_plan.has_return_pause ? kReturnPauseFlag : 0) |
+                                (report.probe_plan.restores_stalls ? kRestoresStallsFlag : 0));
   writer.write_integer(report.signature[1]);
   writer.write_integer(kReservedWeight);
   writer.write_varint(report.goodput_pps);
@@ -47,6 +49,7 @@ CongestionReport read_congestion_report(ByteReader& reader) {
   const auto flags = reader.read_integer<uint8_t>();
   report.link_use = std::min(static_cast<LinkUse>(flags & kLinkUseMask), LinkUse::kShared);
   report.probe_plan.has_return_pause = (flags & kReturnPauseFlag) != 0;
+  report.probe_plan.restores_stalls = (flags & kRestoresStallsFlag) != 0;
   report.signature[1] = reader.read_integer<uint8_t>();
   reader.read_integer<uint8_t>();
   report.goodput_pps = reader.read_varint<uint32_t>();

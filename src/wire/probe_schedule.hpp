@@ -57,6 +57,7 @@ struct ProbePlan {
   double depth = 0;               ///< The relative rate reduction from then until the end of kBaseline.
   Duration pulse{};               ///< Sent in addition during kPulse.
   bool has_return_pause = false;  ///< Nothing is sent for half of `pulse` from the start of kReturn.
+  bool restores_stalls = false;   ///< A late sender also sends what it has missed, for up to `pulse`.
 
   bool operator==(const ProbePlan&) const = default;
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <numeric>
 
 #include "tests/congestion/flow_meter.hpp"
 #include "tests/congestion/flows.hpp"
@@ -183,6 +184,20 @@ SEEDED_TEST_P(LinkBehaviorTest, StallsOfTheReceiverAreNotAQueue) {
   EXPECT_GT(measure_for(10s).utilization, 0.98);
 }
 
+SEEDED_TEST_P(LinkBehaviorTest, QueueCoversStallsOfTheSender) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.buffer = 100ms;
+  start_flow(parameters);
+  const HostId host = sender_.get_host();
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint stall_time = network_.get_time() + (index * 127ms);
+    network_.schedule_action(stall_time, [this, host] { network_.pause_node(host); });
+    network_.schedule_action(stall_time + 25ms, [this, host] { network_.resume_node(host); });
+  }
+  network_.run_for(2s);
+  EXPECT_GT(measure_for(10s).utilization, 0.9);
+}
+
 SEEDED_TEST_P(LinkBehaviorTest, RiseOfRandomLossIsLearned) {
   start_flow(make_link());
   network_.run_for(10s);
@@ -344,6 +359,36 @@ SEEDED_TEST_P(LinkBehaviorTest, BackgroundFlowYieldsToAnotherFace) {
   flow_->set_background(true);
   network_.run_for(8s);
   EXPECT_LT(measure_for(3s, 0).utilization, 0.15);
+}
+
+SEEDED_TEST(LongPathTest, QueueDoesNotOscillate) {
+  Network network({.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted});
+  LinkParameters parameters = make_symmetric_link(30, 300ms, 0.01);
+  parameters.downlink.jitter = 300us;
+  const FaceSender sender(network, get_test_clock_offset());
+  FaceFlow flow(network, parameters, make_congestion_controller, &sender);
+  network.run_for(5s);
+  const FlowMeasurement result = measure_flow(network, flow.get_link(), 40s);
+  expect_rate(result.utilization, 0.98, 1);
+  EXPECT_LT(result.queue_delay_p95, 25ms);
+}
+
+SEEDED_TEST(BackgroundTest, TwoFlowsFillALongPathWithJitter) {
+  Network network({.seed = get_test_seed(), .payload_mode = PayloadMode::kOmitted});
+  LinkParameters parameters = make_symmetric_link(5, 200ms);
+  parameters.downlink.jitter = 30ms;
+  const FaceSender sender(network, get_test_clock_offset());
+  FaceFlow first_flow(network, parameters, make_congestion_controller, &sender);
+  FaceFlow second_flow(network, parameters, make_congestion_controller, &sender);
+  network.set_hop_plan({.hops = {{parameters, get_test_seed()}}, .routes = {{0}, {0}}});
+  network.start_measurement();
+  network.run_for(1s);
+  first_flow.set_background(true);
+  second_flow.set_background(true);
+  network.run_for(30s);
+  const std::vector<uint64_t>& byte_counts = network.get_hop_load(0, Direction::kDownlink).transmitted_bytes;
+  const double rate_bps = 8.0 * static_cast<double>(std::reduce(byte_counts.begin(), byte_counts.end())) / 31;
+  expect_rate(rate_bps / parameters.downlink.rate_bps, 0.8, 1);
 }
 
 SEEDED_TEST(VaryingRateTest, FlowUsesMostOfACellularLink) {
