@@ -1,6 +1,6 @@
 # A controller on a published model
 
-**Question.** The controller's laws and estimators have about 1,500 lines and 124 constants, many of them fitted in the simulator. Would a much simpler one, on a published model, do as well, now that routers order their ports?
+**Question.** The controller's laws and estimators have 1,800 lines and 124 constants, many of them fitted in the simulator. Would a much simpler one, on a published model, do as well, now that routers order their ports?
 
 **Answer.** On ordinary links, in crowds and in the main job, yes. But it collapses on some links where TCP works, and each repair rebuilt a part of the present controller. The present one stays.
 
@@ -65,4 +65,4 @@ The comparison used seeds that no tuning had. The first three blocks lack the la
 
 The main job's difference is from one seed, and the job varies by as much between real runs. The tests were written for the present controller, which favors it.
 
-**What the comparison taught.** A fifth of the code gives nearly all of the mean result, and the rest buys the worst cases. It also showed that the present controller [oscillated on long paths](long-paths.md).
+**What the comparison taught.** A sixth of the code gives nearly all of the mean result, and the rest buys the worst cases. It also showed that the present controller [oscillated on long paths](long-paths.md).

@@ -122,6 +122,15 @@ inline FlowCase sample_deep_case(Random& random) {
   return result;
 }
 
+/// Stalls of 50 to 700 ms take a fifth of the time.
+inline FlowCase sample_long_stall_case(Random& random, StallTarget target) {
+  FlowCase result = set_queue(sample_deep_case(random), QueueKind::kFifo, 1s);
+  result.stall_target = target;
+  result.stall_duration = sample_duration(random, 50ms, 700ms);
+  result.mean_stall_gap = 4 * result.stall_duration;
+  return result;
+}
+
 inline FlowCase sample_jitter_case(Random& random) {
   FlowCase result = sample_deep_case(random);
   result.bottleneck.downlink.jitter = sample_duration(random, 2ms, 30ms);
@@ -149,9 +158,7 @@ inline FlowCase sample_resume_case(Random& random) {
   return result;
 }
 
-inline std::vector<FlowClass> list_flow_classes() {
-  using enum TcpAlgorithm;
-  const auto sample_clean = [](Random& random) { return sample_single_case(random, 0, 0); };
+inline std::vector<FlowClass> list_classes_without_tcp() {
   return {
       {"alone", [](Random& random) { return sample_single_case(random, 0, 0.08); }},
       {"alone-bursts", [](Random& random) { return sample_single_case(random, 0.04, 0.1, 8); }},
@@ -188,14 +195,11 @@ inline std::vector<FlowClass> list_flow_classes() {
        }},
       {"stall-receiver",
        [](Random& random) { return add_stalls(random, sample_deep_case(random), StallTarget::kReceivers); }},
-      {"stall-link",
-       [](Random& random) {
-         FlowCase result = set_queue(sample_deep_case(random), QueueKind::kFifo, 1s);
-         result.stall_target = StallTarget::kLink;
-         result.stall_duration = sample_duration(random, 50ms, 700ms);
-         result.mean_stall_gap = 4 * result.stall_duration;
-         return result;
-       }},
+      {"stall-long-link", [](Random& random) { return sample_long_stall_case(random, StallTarget::kLink); }},
+      {"stall-long-receiver",
+       [](Random& random) { return sample_long_stall_case(random, StallTarget::kReceivers); }},
+      {"stall-long-sender",
+       [](Random& random) { return sample_long_stall_case(random, StallTarget::kSender); }},
       {"crowd", [](Random& random) { return sample_crowd_case(random); }},
       {"crowd-short-buffer",
        [](Random& random) { return set_queue(sample_crowd_case(random), QueueKind::kFifo, 5ms); }},
@@ -221,6 +225,13 @@ inline std::vector<FlowClass> list_flow_classes() {
       {"crowd-stall-sender",
        [](Random& random) { return add_stalls(random, sample_crowd_case(random), StallTarget::kSender); }},
       {"resume", sample_resume_case},
+  };
+}
+
+inline std::vector<FlowClass> list_flow_classes() {
+  using enum TcpAlgorithm;
+  const auto sample_clean = [](Random& random) { return sample_single_case(random, 0, 0); };
+  std::vector<FlowClass> classes{
       {"cubic", [=](Random& random) { return add_tcp_flows(random, sample_clean(random), kCubic); }},
       {"cubic-aqm",
        [=](Random& random) {
@@ -263,6 +274,9 @@ inline std::vector<FlowClass> list_flow_classes() {
       {"background-cubic",
        [=](Random& random) { return set_background(add_tcp_flows(random, sample_clean(random), kCubic)); }},
   };
+  const std::vector<FlowClass> first_classes = list_classes_without_tcp();
+  classes.insert(classes.begin(), first_classes.begin(), first_classes.end());
+  return classes;
 }
 
 }  // namespace rankcast::testbed
