@@ -11,6 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "bench/router/access_link.hpp"
+#include "bench/router/shared_port.hpp"
 #include "bench/tun_device.hpp"
 #include "io/system.hpp"
 #include "testbed/link/link.hpp"
@@ -79,8 +80,8 @@ std::vector<Bytes> split_message(ByteSpan message, size_t segment_bytes) {
 class LinkGroup {
  public:
   /// The byte at `address_offset` of a packet selects its link.
-  LinkGroup(int input, int output, size_t address_offset)
-      : input_(input), output_(output), address_offset_(address_offset) {}
+  LinkGroup(int input, int output, size_t address_offset, SharedPort* port = nullptr)
+      : input_(input), output_(output), address_offset_(address_offset), port_(port) {}
 
   void add_link(const testbed::DirectionParameters& parameters, uint64_t seed) {
     links_.push_back({testbed::LinkModel(parameters, seed)});
@@ -114,10 +115,17 @@ class LinkGroup {
     const size_t link_index = buffer_[address_offset_] - size_t{1};
     if (link_index >= links_.size()) return true;
     Link& link = links_[link_index];
-    const TimePoint now = get_current_time();
-    for (Bytes& packet :
-         split_message(ByteSpan(buffer_).first(size_bytes - sizeof header), header.segment_bytes)) {
-      const testbed::Transmission transmission = link.model.transmit_packet(now, packet.size());
+    std::vector<Bytes> packets =
+        split_message(ByteSpan(buffer_).first(size_bytes - sizeof header), header.segment_bytes);
+    std::optional<TimePoint> send_time = get_current_time();
+    if (port_ != nullptr) {
+      send_time = port_->enqueue_message(
+          *send_time, ((packets.size() - 1) * packets.front().size()) + packets.back().size());
+      if (!send_time) return true;
+    }
+    for (Bytes& packet : packets) {
+      if (port_ != nullptr) *send_time += port_->get_transmission_time(packet.size());
+      const testbed::Transmission transmission = link.model.transmit_packet(*send_time, packet.size());
       if (transmission.drop == testbed::LinkDrop::kNone)
         link.in_flight.emplace_back(transmission.arrival_time, std::move(packet));
     }
@@ -127,6 +135,7 @@ class LinkGroup {
   int input_;
   int output_;
   size_t address_offset_;
+  SharedPort* port_;
   std::vector<Link> links_;
   Bytes buffer_ = Bytes(UINT16_MAX);
 };
@@ -135,6 +144,7 @@ struct AccessArguments {
   std::string server_namespace;
   std::string client_namespace;
   AccessLinkClass links;
+  std::shared_ptr<SharedPort> port;
   size_t client_count = 1;
   size_t thread_count = 1;
 };
@@ -143,7 +153,7 @@ struct AccessArguments {
                             const FileDescriptor& server, const FileDescriptor& client) {
   throw_if_failed(ioctl(server.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | kUdpSegmentationOffloads),
                   "TUNSETOFFLOAD");
-  LinkGroup downlinks(server.get(), client.get(), kLastDestinationByteOffset);
+  LinkGroup downlinks(server.get(), client.get(), kLastDestinationByteOffset, arguments.port.get());
   LinkGroup uplinks(client.get(), server.get(), kLastSourceByteOffset);
   for (size_t index = thread_index; index < arguments.client_count; index += arguments.thread_count) {
     downlinks.add_link(arguments.links.sample_link(index), (2 * index) + arguments.client_count);
@@ -169,6 +179,11 @@ int main(int argc, char** argv) {
   app.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 254));
   app.add_option("--min-mbps", arguments.links.min_rate_mbps)->required();
   app.add_option("--max-mbps", arguments.links.max_rate_mbps)->required();
+  app.add_option_function<double>(
+         "--port-mbps",
+         [&](double rate_mbps) { arguments.port = std::make_shared<rankcast::SharedPort>(rate_mbps * 1e6); },
+         "Limits all downlinks together")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::vector<std::jthread> threads;
   for (size_t index = 0; index < arguments.thread_count; ++index) {

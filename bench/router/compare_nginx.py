@@ -1,7 +1,8 @@
 """Compares the CPU cost of a router with that of nginx with BBR over HTTP, on the same lossy links.
 
 TCP does most of its work in interrupts, so each server and all its packets get one CPU, and the cost is the
-time for which that CPU is not idle. The machine must be otherwise idle.
+time for which that CPU is not idle. The machine must be otherwise idle. The default load is an eighth
+of the `release` case of router_cases.py.
 """
 
 import argparse
@@ -18,9 +19,10 @@ from pattern_content import PatternContent
 from peers import ORIGIN_ADDRESSES, ROUTER_ADDRESS, URL, Curl
 from topology import BUILD_DIRECTORY, SERVER_ADDRESS, Topology, read_line
 
-SERVER_CPU = 1
+SERVER_CPU = sorted(os.sched_getaffinity(0))[1]
+FETCH_BYTES = 20_000_000_000
 THREAD_COUNT = 10
-WARMUP_S = 6
+WARMUP_S = 14
 DURATION_S = 6
 
 
@@ -35,11 +37,16 @@ def measure_cpu_load() -> float:
     return 1 - (read_idle_seconds() - initial_idle_s) / (time.monotonic() - start_time)
 
 
-def start_links(topology: Topology, client_count: int) -> None:
+def list_link_options(arguments: argparse.Namespace) -> list[str]:
+    return [f"--min-mbps={arguments.min_mbps}", f"--max-mbps={arguments.max_mbps}"]
+
+
+def start_links(topology: Topology, arguments: argparse.Namespace) -> None:
     server, client = topology.server, topology.client
     read_line(server.start_process([BUILD_DIRECTORY / "bench/bin/access_links_benchmark", server.name,
-                                    client.name, f"--clients={client_count}", f"--threads={THREAD_COUNT}",
-                                    "--min-mbps=5", "--max-mbps=50"]))
+                                    client.name, f"--clients={arguments.clients}",
+                                    f"--threads={THREAD_COUNT}", *list_link_options(arguments),
+                                    f"--port-mbps={arguments.port_mbps}"]))
     server.run_ip_commands(f"address add {SERVER_ADDRESS}/32 dev lo")
     client.run_ip_commands("address add 10.1.0.1/8 dev lo")
     for number in range(1, THREAD_COUNT + 1):
@@ -54,7 +61,7 @@ def start_links(topology: Topology, client_count: int) -> None:
     client.run_ip_commands("route add default dev access1 src 10.1.0.1")
 
 
-def measure_router(topology: Topology, content: PatternContent, client_count: int) -> Figures:
+def measure_router(topology: Topology, content: PatternContent, arguments: argparse.Namespace) -> Figures:
     for index, address in enumerate(ORIGIN_ADDRESSES):
         content.start_origin(topology.server, address, content.directory / f"store{index}")
     router = start_router(topology.server, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, ["--threads=1"])
@@ -62,21 +69,22 @@ def measure_router(topology: Topology, content: PatternContent, client_count: in
     pin_process(router, [SERVER_CPU])
     load = topology.client.start_process(
         [BUILD_DIRECTORY / "bench/bin/router_load_benchmark", *content.list_load_arguments(),
-         f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", f"--clients={client_count}",
-         f"--threads={THREAD_COUNT}", "--external-links", f"--warmup={WARMUP_S}", f"--duration={DURATION_S}"])
+         f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", f"--clients={arguments.clients}",
+         f"--threads={THREAD_COUNT}", "--external-links", f"--warmup={WARMUP_S}", f"--duration={DURATION_S}",
+         *list_link_options(arguments), f"--fetch-bytes={FETCH_BYTES}", "--tcp-fraction=0.03", "--connect=2"])
     time.sleep(WARMUP_S)
     cpu_load = measure_cpu_load()
     return {"gbps": read_load_figures(load)["gbps"], "cpu_load": cpu_load}
 
 
-def measure_nginx(topology: Topology, content: PatternContent, client_count: int) -> Figures:
+def measure_nginx(topology: Topology, content: PatternContent, arguments: argparse.Namespace) -> Figures:
     pin_process(Curl(topology, content, content.directory, "bbr").start_nginx(), [SERVER_CPU])
     # The clients read at scattered positions, as the router's do.
-    part_bytes = content.path.stat().st_size // client_count // 2
+    part_bytes = content.path.stat().st_size // arguments.clients // 2
     clients = [topology.client.start_process(
         ["curl", "-fsS", "--noproxy", "*", "--output", os.devnull, "--range", f"{index * part_bytes}-", URL,
          "--interface", f"10.{index % THREAD_COUNT + 1}.0.{index // THREAD_COUNT + 1}"])
-        for index in range(client_count)]
+        for index in range(arguments.clients)]
 
     def count_received_bytes() -> float:
         return sum(find_number(r"wchar: (\d+)", Path(f"/proc/{client.pid}/io").read_text())
@@ -93,7 +101,10 @@ def measure_nginx(topology: Topology, content: PatternContent, client_count: int
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--clients", type=int, default=250)
+    parser.add_argument("--clients", type=int, default=412)
+    parser.add_argument("--min-mbps", type=float, default=25)
+    parser.add_argument("--max-mbps", type=float, default=1000)
+    parser.add_argument("--port-mbps", type=float, default=5500)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--size-bytes", type=int, default=2_000_000_000)
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="receives every process's stderr")
@@ -106,8 +117,8 @@ def main() -> None:
         for name in list(servers) * arguments.repeats:
             with contextlib.ExitStack() as cleanup:
                 topology = Topology(cleanup, arguments.log)
-                start_links(topology, arguments.clients)
-                figures = servers[name](topology, content, arguments.clients)
+                start_links(topology, arguments)
+                figures = servers[name](topology, content, arguments)
             results[name].append(figures | {"gbps_per_cpu": figures["gbps"] / figures["cpu_load"]})
     for name, runs in results.items():
         print(name, *(f"{column}: {format_cell(runs, column)}" for column in runs[0]), sep="; ")

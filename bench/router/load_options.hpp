@@ -39,6 +39,8 @@ struct LoadOptions {
   TimePoint start_time;
   TimePoint measurement_time;  ///< The end of the warm-up.
 
+  [[nodiscard]] bool emulates_links() const { return access_links.is_emulated() && !has_external_links; }
+
   [[nodiscard]] size_t get_udp_client_count() const {
     return client_count - std::llround(tcp_fraction * static_cast<double>(client_count));
   }

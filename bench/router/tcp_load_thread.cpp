@@ -55,7 +55,7 @@ void TcpLoadThread::limit_rate(const ContentReader& reader) {
   const bool is_served = reader.get_service_state() == ServiceState::kServed;
   const double rate_bps =
       std::min(reader.get_capacity_bps(), is_served ? INFINITY : options->get_port_share_bps());
-  if (std::isfinite(rate_bps))
+  if (options->emulates_links())
     faces.set_receive_rate_limit(reader.get_face_id(), rate_bps / 8 / kIpBytesPerSlice);
 }
 

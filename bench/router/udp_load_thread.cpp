@@ -23,7 +23,9 @@ UdpLoadThread::Console::Console(LoadThread& thread, size_t client_index, const N
     : ReaderTable(thread),
       reader(thread, faces, client_index),
       path(console_path),
-      downlink(thread.options->access_links.sample_link(client_index), 2 * client_index),
+      downlink(thread.options->emulates_links() ? thread.options->access_links.sample_link(client_index)
+                                                : testbed::DirectionParameters{},
+               2 * client_index),
       uplink(downlink.get_parameters(), (2 * client_index) + 1),
       deadline(reader.get_start_time()) {
   reader.open_face(path);
@@ -32,8 +34,8 @@ UdpLoadThread::Console::Console(LoadThread& thread, size_t client_index, const N
 UdpLoadThread::UdpLoadThread(const LoadOptions& load_options, const PatternCatalog& pattern_catalog,
                              size_t thread_index)
     : LoadThread(load_options, pattern_catalog),
-      timer_lookahead_(options->access_links.is_emulated() ? kTimerLookahead : 0ms),
-      poll_delay_(options->access_links.is_emulated() ? kConsolePollDelay : 0ms),
+      timer_lookahead_(options->emulates_links() ? kTimerLookahead : 0ms),
+      poll_delay_(options->emulates_links() ? kConsolePollDelay : 0ms),
       socket_(UdpSocket::open({.local_address = {IpAddress::from_ipv4(0)},
                                .interface_name = options->has_external_links ? "" : "lo",
                                .buffer_bytes = size_t{128} << 20})
