@@ -57,6 +57,7 @@ struct RoutingEntry {
   }
 };
 
+/// Skips the routes with a prefix above kMaxInternetPrefixLength.
 void dump_routing_entries(uint16_t request_type, uint8_t family,
                           const std::function<void(const RoutingEntry&)>& visit) {
   const FileDescriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
@@ -71,6 +72,7 @@ void dump_routing_entries(uint16_t request_type, uint8_t family,
     is_finished |= header.nlmsg_type == NLMSG_DONE || header.nlmsg_type == NLMSG_ERROR;
     if (is_finished || body.size() < sizeof(rtmsg)) return;
     RoutingEntry entry{.header = read_native_value<rtmsg>(body)};
+    if (request_type == RTM_GETROUTE && entry.header.rtm_dst_len > kMaxInternetPrefixLength) return;
     visit_netlink_items(
         body.subspan(sizeof(rtmsg)), &rtattr::rta_len,
         [&](const rtattr& attribute, ByteSpan value) { entry.attributes[attribute.rta_type] = value; });
@@ -88,7 +90,7 @@ void dump_routing_entries(uint16_t request_type, uint8_t family,
 std::map<unsigned, std::set<uint32_t>> find_internet_tables(uint8_t family) {
   std::map<unsigned, std::set<uint32_t>> tables;
   dump_routing_entries(RTM_GETROUTE, family, [&](const RoutingEntry& route) {
-    if (route.header.rtm_type != RTN_UNICAST || route.header.rtm_dst_len > kMaxInternetPrefixLength ||
+    if (route.header.rtm_type != RTN_UNICAST ||
         route.get_attribute<uint8_t>(RTA_DST) >= kFirstSpecialAddressByte)
       return;
     const auto table = route.get_attribute<uint32_t>(RTA_TABLE);

@@ -118,10 +118,15 @@ class Fetch::Implementation {
   }
 
   void follow_interfaces() {
-    if (get_current_time() < interface_check_time_) return;
-    interface_check_time_ = get_current_time() + kInterfaceCheckInterval;
+    const TimePoint start_time = get_current_time();
+    if (start_time < interface_check_time_) return;
     interface_paths_.update_paths(std::bind_front(&Implementation::add_path, this),
                                   std::bind_front(&Implementation::remove_path, this));
+    // A check blocks the transfer while it reads every route, of which a host can have a million.
+    constexpr int kIntervalPerCheckDuration = 50;
+    interface_check_time_ =
+        start_time + std::max<Duration>(kInterfaceCheckInterval,
+                                        kIntervalPerCheckDuration * (get_current_time() - start_time));
   }
 
   void publish_progress() {
