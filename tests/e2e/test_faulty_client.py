@@ -15,8 +15,6 @@ CACHE_BYTES = 8 * MIB
 REQUESTED_CONTENT_BYTES = 128 * MIB
 FIXED_OVERHEAD_BYTES = 24 * MIB
 SESSION_OVERHEAD_BYTES = MIB
-# ThreadSanitizer slows the router, but not the faulty client, whose 64 sessions would saturate its workers.
-MANY_SESSION_COUNT = 8 if has_sanitizer("tsan") else 64
 
 pytestmark = pytest.mark.xdist_group("faulty_client")
 
@@ -48,7 +46,7 @@ def run_faulty_client(network, router, content, source_host, behavior, session_c
 
 
 @pytest.mark.parametrize("session_count, source_host, thread_count",
-                         [(1, "127.0.0.1", 1), (MANY_SESSION_COUNT, "127.0.0.2", 2)],
+                         [(1, "127.0.0.1", 1), (64, "127.0.0.2", 2)],
                          ids=["one_session_on_the_same_address", "many_sessions_on_another_address"])
 @pytest.mark.parametrize("behavior", BEHAVIORS)
 def test_faulty_client_is_isolated(network, origin_network, contents, behavior, session_count, source_host,

@@ -1,20 +1,40 @@
 #include "face/udp/reliable_streams.hpp"
 
+#include <utility>
+
 #include "face/udp/backoff.hpp"
 #include "wire/frame_type.hpp"
 
 namespace rankcast {
+namespace {
 
-ReliableStreams::ReliableStreams(const SessionLimits& limits, size_t max_incoming_message_bytes)
+// A client that responds without acknowledging would otherwise get its window in every round trip. The limit
+// outlasts a loss burst, and the interval is short enough for the end of a one-way outage.
+constexpr uint64_t kMaxIgnoredCount = 32;
+constexpr Duration kIgnoredRetransmissionInterval = 500ms;
+
+}  // namespace
+
+ReliableStreams::ReliableStreams(const SessionLimits& limits, bool is_incoming_client)
     : max_backlog_bytes_(limits.stream_backlog_bytes),
+      is_incoming_client_(is_incoming_client),
       senders_{StreamSender(limits.stream_window_bytes), StreamSender(limits.stream_window_bytes)},
       receivers_{StreamReceiver(kMaxFrameBytes, limits.stream_window_bytes + kMaxChunkBytes),
-                 StreamReceiver(sizeof(MessageChannel) + max_incoming_message_bytes,
+                 StreamReceiver(sizeof(MessageChannel) +
+                                    (is_incoming_client ? kMaxClientMessageBytes : kMaxMessageBytes),
                                 limits.stream_window_bytes + kMaxChunkBytes)} {}
 
 bool ReliableStreams::write_record(size_t stream, ByteSpan prefix, ByteSpan suffix) {
   senders_[stream].write_record(prefix, suffix);
   return get_backlog_bytes(stream) <= max_backlog_bytes_;
+}
+
+bool ReliableStreams::handle_ack(size_t stream, const StreamAck& ack) {
+  const size_t backlog_bytes = get_backlog_bytes(stream);
+  const bool is_valid = senders_[stream].handle_ack(ack);
+  if (get_backlog_bytes(stream) < backlog_bytes && std::exchange(ignored_count_, 0) > kMaxIgnoredCount)
+    resume_time_ = {};
+  return is_valid;
 }
 
 bool ReliableStreams::handle_chunks(size_t stream, std::span<const StreamChunk> chunks,
@@ -35,7 +55,19 @@ std::array<StreamSection, kStreamCount> ReliableStreams::take_sections(TimePoint
 }
 
 void ReliableStreams::pause_after_retransmission(TimePoint now) {
-  resume_time_ = now + apply_backoff(kBurstInterval, ++retransmission_count_);
+  resume_time_ = now + std::max(apply_backoff(kBurstInterval, ++retransmission_count_),
+                                get_min_retransmission_interval());
+}
+
+void ReliableStreams::reset_backoff(TimePoint now) {
+  if (std::exchange(retransmission_count_, 0) == 0) return;
+  ++ignored_count_;
+  resume_time_ = std::min(resume_time_, now + get_min_retransmission_interval());
+}
+
+Duration ReliableStreams::get_min_retransmission_interval() const {
+  return is_incoming_client_ && ignored_count_ > kMaxIgnoredCount ? kIgnoredRetransmissionInterval
+                                                                  : kBurstInterval;
 }
 
 TimePoint ReliableStreams::get_retransmission_time(Duration timeout) const {

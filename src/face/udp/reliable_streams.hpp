@@ -2,8 +2,6 @@
 // Control packet and one retransmission backoff.
 #pragma once
 
-#include <utility>
-
 #include "face/session_limits.hpp"
 #include "face/udp/stream_receiver.hpp"
 #include "face/udp/stream_sender.hpp"
@@ -15,13 +13,13 @@ class ReliableStreams {
   /// Streams have no congestion control. A pause after this many packets caps them at about 60 Mbit/s.
   static constexpr int kMaxBurstPackets = 8;
 
-  ReliableStreams(const SessionLimits& limits, size_t max_incoming_message_bytes);
+  ReliableStreams(const SessionLimits& limits, bool is_incoming_client);
 
   /// Returns false if the stream's backlog now exceeds its limit.
   bool write_record(size_t stream, ByteSpan prefix, ByteSpan suffix = {});
 
   /// Each returns false on a protocol violation.
-  bool handle_ack(size_t stream, const StreamAck& ack) { return senders_[stream].handle_ack(ack); }
+  bool handle_ack(size_t stream, const StreamAck& ack);
   bool handle_chunks(size_t stream, std::span<const StreamChunk> chunks,
                      const StreamReceiver::RecordHandler& handle_record);
 
@@ -33,10 +31,7 @@ class ReliableStreams {
   void pause_after_retransmission(TimePoint now);
 
   /// Call it when the neighbor responds.
-  void reset_backoff(TimePoint now) {
-    if (std::exchange(retransmission_count_, 0) > 0)
-      resume_time_ = std::min(resume_time_, now + kBurstInterval);
-  }
+  void reset_backoff(TimePoint now);
 
   /// Returns when the stream can send a new chunk, or kNoDeadline.
   [[nodiscard]] TimePoint get_send_time(size_t stream) const {
@@ -52,11 +47,15 @@ class ReliableStreams {
  private:
   static constexpr Duration kBurstInterval = 1ms;
 
+  [[nodiscard]] Duration get_min_retransmission_interval() const;
+
   size_t max_backlog_bytes_;
+  bool is_incoming_client_;
   std::array<StreamSender, kStreamCount> senders_;
   std::array<StreamReceiver, kStreamCount> receivers_;
   TimePoint resume_time_;
   int retransmission_count_ = 0;
+  uint64_t ignored_count_ = 0;  // Retransmissions with a response, since a chunk was last acknowledged.
 };
 
 }  // namespace rankcast

@@ -24,8 +24,7 @@ UdpSessionState::UdpSessionState(TimePoint now, FaceContext& context, FaceInfo& 
       liveness(now, get_liveness_policy(context, info)),
       repeats(now, get_session_kind(context, info)),
       sender(output, listener),
-      streams(context.get_limits(info),
-              info.is_incoming_client() ? kMaxClientMessageBytes : kMaxMessageBytes) {}
+      streams(context.get_limits(info), info.is_incoming_client()) {}
 
 void UdpSessionState::write_record(size_t stream, ByteSpan prefix, ByteSpan suffix) {
   if (!has_ended && !streams.write_record(stream, prefix, suffix))
