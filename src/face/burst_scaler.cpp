@@ -30,9 +30,6 @@ constexpr double kCrowdRatePps = 50'000;
 
 constexpr double kWakeUpsPerBurst = 4;
 
-// The smallest supported queue.
-constexpr double kMaxLossLimitedPackets = 8;
-
 double limit_interval(double interval_s, double max_interval_s) {
   return interval_s > kMinBurstIntervalSeconds ? std::min(interval_s, max_interval_s) : 0;
 }
@@ -52,7 +49,6 @@ void BurstScaler::record_poll(TimePoint now, TimePoint next_deadline, size_t fac
       std::max(load_interval_s_, kMinBurstIntervalSeconds) * std::exp(sample_count * (load_ - kTargetLoad));
   load_interval_s_ = limit_interval(interval_s, to_seconds(kMaxBurstInterval));
   const double rate_pps = static_cast<double>(std::exchange(slice_count_, 0)) / sample_duration_s;
-  loss_limited_rate_pps_ = static_cast<double>(std::exchange(loss_limited_count_, 0)) / sample_duration_s;
   crowd_interval_s_ = limit_interval(kCrowdIntervalSeconds * rate_pps / kCrowdRatePps,
                                      face_count < kMinCrowdFaceCount ? 0 : kCrowdIntervalSeconds);
 }
@@ -72,10 +68,6 @@ size_t BurstScaler::scale_burst(double rate_pps, size_t min_packets, size_t max_
 
 Duration BurstScaler::get_slack() const {
   return std::min(from_seconds(get_interval_s() / kWakeUpsPerBurst), Pacer::kMaxSlack);
-}
-
-Duration BurstScaler::get_loss_limited_slack() const {
-  return std::min(get_slack(), from_seconds(kMaxLossLimitedPackets / (loss_limited_rate_pps_ + 1)));
 }
 
 }  // namespace rankcast

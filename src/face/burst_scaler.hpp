@@ -31,10 +31,6 @@ class BurstScaler {
   /// Returns how long a timer may wait for a common wake-up.
   [[nodiscard]] Duration get_slack() const;
 
-  /// The same for a face whose bottleneck has no room for a burst. All of them may have the same bottleneck.
-  [[nodiscard]] Duration get_loss_limited_slack() const;
-  void count_loss_limited_slices(size_t count) { loss_limited_count_ += count; }
-
  private:
   [[nodiscard]] double get_interval_s() const { return std::max(load_interval_s_, crowd_interval_s_); }
 
@@ -42,8 +38,6 @@ class BurstScaler {
   TimePoint sample_start_time_;
   Duration busy_time_{};
   size_t slice_count_ = 0;  // Of the current sample, like `busy_time_`.
-  size_t loss_limited_count_ = 0;
-  double loss_limited_rate_pps_ = 0;
   double load_ = 0;
   double load_interval_s_ = 0;
   double crowd_interval_s_ = 0;

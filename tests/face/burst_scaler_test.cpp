@@ -58,9 +58,8 @@ TEST_F(BurstScalerTest, IdleTimeEndsTheLongBursts) {
 }
 
 TEST_F(BurstScalerTest, CrowdGetsLongBurstsAndSlackByItsRateWithoutLoad) {
-  const auto send_slices = [&](size_t face_count, size_t count_per_ms, size_t loss_limited_count = 0) {
+  const auto send_slices = [&](size_t face_count, size_t count_per_ms) {
     for (const TimePoint end_time = now_ + 1s; now_ < end_time; now_ += 1ms) {
-      scaler_.count_loss_limited_slices(loss_limited_count);
       scaler_.record_poll(now_, now_ + 1ms, face_count, count_per_ms);
     }
     EXPECT_FALSE(scaler_.is_busy());
@@ -70,12 +69,8 @@ TEST_F(BurstScalerTest, CrowdGetsLongBurstsAndSlackByItsRateWithoutLoad) {
   EXPECT_EQ(send_slices(100, 5), 2);
   EXPECT_EQ(scaler_.get_slack(), 0s);
   EXPECT_NEAR(send_slices(100, 25), 12, 1);
-  EXPECT_EQ(send_slices(100, 100, 2), 24);
-  EXPECT_EQ(scaler_.get_loss_limited_slack(), 3ms);
-
-  send_slices(100, 100, 80);
+  EXPECT_EQ(send_slices(100, 100), 24);
   EXPECT_EQ(scaler_.get_slack(), 3ms);
-  EXPECT_NEAR(to_seconds(scaler_.get_loss_limited_slack()), 1e-4, 1e-6);
 }
 
 TEST(LateBurstLimitTest, GrowsOnlyWhileTheReceiverReportsNeitherQueueNorLoss) {

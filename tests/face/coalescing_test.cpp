@@ -35,6 +35,11 @@ TEST(PacedSenderTest, OnlyAReceiverThatStatesAMaximumBurstGetsTheSlackOfACrowd) 
   sender.handle_feedback(now, {.pacing_rate_pps = 5000, .burst_packets = 4, .max_burst_packets = 40});
   EXPECT_EQ(sender.get_slack(), 3ms);
   EXPECT_TRUE(sender.has_long_bursts());
+  sender.handle_feedback(now, {.pacing_rate_pps = 5000,
+                               .burst_packets = 4,
+                               .congestion_report = CongestionReport{.signature = kLossSignature},
+                               .max_burst_packets = 40});
+  EXPECT_EQ(sender.get_slack(), 0ms);
 }
 
 TEST(FaceRegistryTest, WakesAtTheLastDeadlineWithinTheSlackOfEarlierFaces) {
