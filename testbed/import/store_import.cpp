@@ -80,6 +80,10 @@ Result<std::vector<Manifest>> import_contents(std::span<const ImportRequest> req
     Result<Store> store = Store::open(*target.file_system, target.store_directory,
                                       make_store_id(compute_sha256(target.random_seed)));
     RANKCAST_RETURN_IF_ERROR(store);
+    // Without this record, the store would look restored.
+    const RecordFiles& files = store->get_record_files();
+    RANKCAST_RETURN_IF_ERROR(files.write_record(
+        MembershipRecord{.max_round = 1, .fingerprint = files.get_fingerprint()}, SpareUse::kForbidden));
     stores.push_back(std::move(*store));
   }
   std::vector<Manifest> manifests;

@@ -33,6 +33,7 @@ class StoredNetwork:
             shutil.copyfile(path, network.keys.private_key.with_name(path.name))
         for store_name in ("origin1", "origin2"):
             network.start_origin("--origin-count", 2, store_directory=self.directory / store_name)
+        network.change_name("recover-history")  # The stores are copies.
         self.router = network.start_router()
 
     def install_version(self, kind, number, output_name, channel=None, kept_name=None):

@@ -11,6 +11,7 @@ import shutil
 
 from harness import report_result, require_condition, require_success
 from operations import IS_CONTROL, stop_daemon, wait_until_ready
+from origin_support import recover_history
 from tree_network import NAME_PREFIX, TreeNetwork, generate_bytes, list_wrong_files
 
 trees = TreeNetwork()
@@ -38,6 +39,7 @@ for origin in trees.origins:
 for daemon in daemons:
     daemon.start_process()
 wait_until_ready(*daemons)
+recover_history(trees.origins)
 other_fetch = require_success(trees.fetch_tree("2", "other-console"))
 require_condition(other_fetch.result["confirmed_by_origins"], "the restored record is not confirmed")
 fetch = trees.fetch_tree("2", "starfall")
