@@ -80,7 +80,7 @@ TEST_F(StoreTest, FileNamesDoNotContainContentNames) {
   for (const auto& directory : {get_content_directory(kDirectory), get_record_directory(kDirectory)}) {
     EXPECT_THAT(disk.list_directory(directory).value(),
                 testing::AllOf(testing::Not(testing::IsEmpty()),
-                               testing::Each(testing::MatchesRegex("[0-9a-f]{64}\\.[a-z]+"))));
+                               testing::Each(testing::MatchesRegex("([0-9a-f]{64}|origins)\\.[a-z]+"))));
   }
 }
 
