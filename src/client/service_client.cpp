@@ -23,7 +23,7 @@ uint64_t to_content_rate_bps(double rate_pps) {
 }
 
 bool has_changed_significantly(const ServiceDemand& previous, const ServiceDemand& demand) {
-  const auto has_changed = [&](uint64_t ServiceDemand::*field) {
+  const auto has_changed = [&](uint64_t ServiceDemand::* field) {
     const auto [low, high] = std::minmax(previous.*field, demand.*field);
     return 5 * (high - low) > high;
   };

@@ -98,7 +98,7 @@ void ClientMeter::start_recovery(double time_s, size_t interface_index) {
 }
 
 void ClientMeter::update_counters(double time_s, const FetchCounters& counters) {
-  const auto add_increase = [&](Series series, uint64_t FetchCounters::*counter) {
+  const auto add_increase = [&](Series series, uint64_t FetchCounters::* counter) {
     const uint64_t increase = counters.*counter - std::min(counters.*counter, last_counters_.*counter);
     series_->add_value(series, time_s, static_cast<double>(increase));
     return increase;

@@ -5,7 +5,8 @@ Expected: the restored origins list their names and refuse a change (exit 3). `r
 withdrawal, and its repeat changes nothing.
 """
 
-from harness import NAME, create_network, report_result, require_condition, require_success, run_tool, wait_until
+from harness import (NAME, create_network, report_result, require_condition, require_success, run_tool,
+                     wait_until)
 from operations import run_rankcast, run_studio_command, stop_daemon, wait_until_ready
 from origin_support import back_up_stores, recover_history
 
