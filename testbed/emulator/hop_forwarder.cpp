@@ -62,8 +62,7 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
   const Duration tick = choose_tick(plan);
   for (uint32_t index = 0; index < 2 * plan.hops.size(); ++index) {
     if (options_.placement->hop_locations[index / 2] != options_.location) continue;
-    LocalHop& hop = hops_.try_emplace(index, plan.get_parameters(index), plan.get_seed(index)).first->second;
-    if (!plan.hops[index / 2].has_load_series) hop.link.disable_load_series();
+    LocalHop& hop = hops_.try_emplace(index, plan, index).first->second;
     const auto& [depth, lookahead] = (*options_.positions)[index];
     hop.time_offset = lookahead - kSortingDelay - (static_cast<int>(depth) * tick);
     hop.own_timer.callback = [this, &hop](TimePoint now) {

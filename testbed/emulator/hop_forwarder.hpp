@@ -33,7 +33,7 @@ std::optional<LinkPacket> parse_link_packet(const SharedBytes& bytes, EcnCodepoi
 
 /// One direction of a hop.
 struct LocalHop {
-  LocalHop(const DirectionParameters& parameters, uint64_t seed) : link(parameters, seed) {}
+  LocalHop(const HopPlan& plan, size_t directed_hop_index) : link(plan, directed_hop_index) {}
 
   /// Returns when the hop must run next.
   [[nodiscard]] TimePoint get_deadline() const {

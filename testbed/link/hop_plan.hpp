@@ -16,12 +16,22 @@ constexpr Direction get_direction(size_t directed_index) {
   return static_cast<Direction>(directed_index % 2);
 }
 
+struct QueuedLinkOptions {
+  /// False leaves the vectors of the load empty. They grow with the run, which is too much for each access
+  /// link.
+  bool has_load_series = true;
+
+  /// False forbids set_rate_factor(). A FIFO without other traffic then knows a packet's outcome at its
+  /// arrival, and passes it on at once, so that a burst stays together.
+  bool has_rate_changes = true;
+};
+
 /// One physical link: an access link, a shared link, an egress link or a link between nodes.
 struct Hop {
   LinkParameters parameters;
   uint64_t seed = 0;
   bool is_egress = false;
-  bool has_load_series = true;  ///< See QueuedLink::disable_load_series().
+  QueuedLinkOptions options;
 };
 
 /// The position of one direction of a hop in the routes that cross it.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "testbed/link/arrival_queue.hpp"
+#include "testbed/link/hop_plan.hpp"
 #include "testbed/link/link.hpp"
 #include "testbed/link/link_load.hpp"
 #include "testbed/link/queue_discipline.hpp"
@@ -14,7 +15,10 @@ class QueuedLink {
  public:
   using PacketReceiver = std::function<void(LinkPacket&&)>;
 
-  QueuedLink(const DirectionParameters& parameters, uint64_t seed);
+  QueuedLink(const DirectionParameters& parameters, uint64_t seed, QueuedLinkOptions options = {});
+  QueuedLink(const HopPlan& plan, size_t directed_hop_index)
+      : QueuedLink(plan.get_parameters(directed_hop_index), plan.get_seed(directed_hop_index),
+                   plan.hops[directed_hop_index / 2].options) {}
   QueuedLink(const QueuedLink&) = delete;
   QueuedLink& operator=(const QueuedLink&) = delete;
 
@@ -22,8 +26,8 @@ class QueuedLink {
   /// before the last event counts as arriving at that event.
   void add_packet(LinkPacket&& packet) { arrivals_.push_packet(std::move(packet)); }
 
-  /// Runs the events before `end_time`. `receiver` gets each packet when its transmission starts, with the
-  /// time at which it reaches the other end.
+  /// Runs the events before `end_time`. `receiver` gets each packet by the start of its transmission, with
+  /// the time at which it reaches the other end.
   void run_until(TimePoint end_time, const PacketReceiver& receiver);
   [[nodiscard]] TimePoint get_next_event_time() const {
     return std::min(get_next_arrival_time(),
@@ -37,9 +41,6 @@ class QueuedLink {
   /// Sets the reference of the cycles, and starts the TCP flows and the record of the load.
   void set_time_zero(TimePoint time_zero);
   [[nodiscard]] const LinkLoad& get_load() const { return load_; }
-
-  /// Leaves the vectors of the load empty. They grow with the run, which is too much for each access link.
-  void disable_load_series() { has_load_series_ = false; }
 
  private:
   [[nodiscard]] TimePoint get_next_arrival_time() const { return std::max(now_, arrivals_.get_front_time()); }
@@ -55,7 +56,12 @@ class QueuedLink {
   /// Runs the next event of a link with cross traffic or TCP flows, or returns false if that is the arrival
   /// at `time`, the result of get_next_event_time().
   bool run_background_event(TimePoint time, const PacketReceiver& receiver);
+
+  /// Returns false if the MTU or the policer drops the packet.
+  bool admit_arrival(const LinkPacket& packet);
   void enqueue_arrival();
+  void pass_on_arrival(const PacketReceiver& receiver);
+  void transmit_packet(TimePoint start_time, LinkPacket& packet, const PacketReceiver& receiver);
   void skip_idle_period(TimePoint end_time);
   void enqueue_cross_traffic();
   void run_tcp_event();
@@ -64,13 +70,8 @@ class QueuedLink {
   void count_packet(uint64_t& counter) const { counter += now_ >= time_zero_ ? 1 : 0; }
   void count_drop();
 
-  /// Adds `value` to the current interval of `series`, which is a member of `load_`.
-  void add_load(std::vector<uint64_t>& series, uint64_t value) {
-    if (!has_load_series_ || now_ < time_zero_) return;
-    if (now_ >= load_interval_end_time_) add_load_intervals();
-    series.back() += value;
-  }
-  void add_load_intervals();
+  /// Adds `value` to the interval of `time` in `series`, which is a member of `load_`.
+  void add_load(std::vector<uint64_t>& series, TimePoint time, uint64_t value);
 
   LinkModel model_;
   uint64_t queue_seed_;
@@ -85,8 +86,18 @@ class QueuedLink {
   TimePoint next_cross_traffic_time_;
   TimePoint time_zero_ = kNoDeadline;
   bool has_background_traffic_;
-  bool has_load_series_ = true;
-  TimePoint load_interval_end_time_ = TimePoint::min();
+  bool has_load_series_;
+  bool passes_on_arrivals_;
+
+  // With `passes_on_arrivals_`: the packets whose transmission has not started.
+  struct WaitingPacket {
+    TimePoint start_time;
+    size_t size_bytes = 0;
+  };
+  std::vector<WaitingPacket> waiting_packets_;
+  size_t first_waiting_index_ = 0;
+  size_t free_buffer_bytes_;
+
   LinkLoad load_;
 };
 

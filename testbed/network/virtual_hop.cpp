@@ -3,12 +3,7 @@
 namespace rankcast::testbed {
 
 VirtualHop::VirtualHop(Topology& topology, size_t directed_hop_index, Duration lookahead)
-    : topology_(&topology),
-      lookahead_(lookahead),
-      link_(topology.hop_plan.get_parameters(directed_hop_index),
-            topology.hop_plan.get_seed(directed_hop_index)) {
-  if (!topology.hop_plan.hops[directed_hop_index / 2].has_load_series) link_.disable_load_series();
-}
+    : topology_(&topology), lookahead_(lookahead), link_(topology.hop_plan, directed_hop_index) {}
 
 TimePoint VirtualHop::get_wake_time() const {
   const TimePoint time = link_.get_next_event_time();

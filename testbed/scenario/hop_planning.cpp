@@ -56,10 +56,17 @@ HopPlan plan_hops(const Scenario& scenario) {
   for (const Fault& fault : scenario.faults) {
     for (const size_t link_index : fault.rate_link_indices) needs_hop[link_index] = true;
   }
+  const std::vector<bool> has_rate_fault = needs_hop;
   for (const size_t link_index : scenario.implicit_primary_indices) needs_hop[link_index] = true;
   HopPlan plan;
   for (const SharedLink& link : scenario.shared_links)
-    plan.hops.push_back({link.parameters, link.seed, link.is_egress});
+    plan.hops.push_back({.parameters = link.parameters,
+                         .seed = link.seed,
+                         .is_egress = link.is_egress,
+                         .options = {.has_rate_changes = false}});
+  for (const Fault& fault : scenario.faults) {
+    for (const size_t index : fault.egress_link_indices) plan.hops[index].options.has_rate_changes = true;
+  }
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];
     HopRoute& route = plan.routes.emplace_back(list_shared_hops(link));
@@ -70,8 +77,12 @@ HopPlan plan_hops(const Scenario& scenario) {
                link.parameters.downlink.queue != QueueKind::kFifo ||
                link.parameters.downlink.tcp_flows.count > 0) {
       route.push_back(static_cast<uint32_t>(plan.hops.size()));
+      // The links between nodes change their rates to warm caches.
+      const bool is_node_link = scenario.hosts[link.downstream_host_index].role != HostRole::kClient;
       plan.hops.push_back(
-          {.parameters = link.parameters, .seed = link.downlink_seed, .has_load_series = false});
+          {.parameters = link.parameters,
+           .seed = link.downlink_seed,
+           .options = {.has_load_series = false, .has_rate_changes = has_rate_fault[index] || is_node_link}});
       // The link's own model applies the MTU, which a fault can raise.
       LinkParameters& parameters = plan.hops.back().parameters;
       parameters.downlink.mtu_bytes = parameters.uplink.mtu_bytes = SIZE_MAX;

@@ -60,6 +60,27 @@ TEST(QueuedLinkTest, FifoMatchesTheModelWithoutStorage) {
   EXPECT_EQ(link.get_load().packets_dropped, model.get_counters().get_drop_count(LinkDrop::kPolicer));
 }
 
+TEST(QueuedLinkTest, AFifoThatPassesOnItsArrivalsMatchesOneThatStoresThem) {
+  const DirectionParameters parameters{.rate_bps = 10e6,
+                                       .delay = 5ms,
+                                       .jitter = 2ms,
+                                       .loss_rate = 0.1,
+                                       .buffer = 30ms,
+                                       .rate_cycle = {.multipliers = {1, 3, 0.5}, .interval = 300ms},
+                                       .policer_rate_bps = 15e6};
+  const auto list_outcomes = [&](bool has_rate_changes) {
+    QueuedLink link(parameters, 1, {.has_rate_changes = has_rate_changes});
+    offer_flow(link, 0, 1ms, 2s);
+    offer_flow(link, 1, 1300us, 1500ms);
+    std::vector<std::tuple<TimePoint, Duration, uint32_t, uint64_t>> outcomes;
+    for (const LinkPacket& packet : collect_packets(link))
+      outcomes.emplace_back(packet.time, packet.queue_delay, packet.flow_id, packet.tag);
+    EXPECT_GT(link.get_load().packets_dropped, 100);
+    return std::tuple(outcomes, link.get_load().transmitted_bytes, link.get_load().dropped_counts);
+  };
+  EXPECT_EQ(list_outcomes(false), list_outcomes(true));
+}
+
 TEST(QueuedLinkTest, TheBufferLimitsEveryQueueAndEachPacketIsCounted) {
   for (const QueueKind queue : {kFifo, kCodel, kPie, kFqCodel}) {
     QueuedLink link(make_bottleneck(queue, 30ms), 1);
