@@ -30,10 +30,12 @@ FAULT_TIME_S = 1200
 CRASH_DURATION_S = 300
 OUTAGE_DURATION_S = 600
 ZONES_PER_LOST_REGION = 5
-TIMEOUT_S = 9000
+
+# 1.5 times the limit. It bounds the cost of a run that has lost a machine.
+TIMEOUT_S = 6300
 
 # What `run` sustains without exceeding its limit of lag.
-VALID_MBPS_PER_CORE = 320
+VALID_MBPS_PER_CORE = 562.5
 MEMORY_GIB_PER_CORE = 4
 
 # (--zones, --console-factor, --time-factor)

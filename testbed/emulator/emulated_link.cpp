@@ -1,6 +1,5 @@
 #include "testbed/emulator/emulated_link.hpp"
 
-#include "base/geometry.hpp"
 #include "testbed/faults/fault_state.hpp"
 #include "testbed/link/hop_plan.hpp"
 
@@ -64,7 +63,6 @@ void EmulatedLink::send_uplink(TimePoint now, const SharedBytes& bytes, size_t d
 
 void EmulatedLink::send_downlink(TimePoint now, const ReceivedMessage& message) {
   last_upstream_time_ = now;
-  has_carried_slice_ |= message.datagram_bytes >= kSliceBytes;
   send_datagrams(Direction::kDownlink, now, context_->reactor.share_bytes(message.bytes),
                  message.datagram_bytes, message.path.ecn);
 }
@@ -132,17 +130,18 @@ void EmulatedLink::deliver_uplink(TimePoint now) {
     const LinkPacket packet = uplink_arrivals_.pop_packet();
     context_->reactor.get_counters().lags.add_duration(now - packet.time);
     if (is_closed_) continue;
-    if (!upstream_port_)
+    if (!upstream_port_) {
       upstream_port_ = options_.make_upstream_port(std::bind_front(&EmulatedLink::send_downlink, this));
+      upstream_open_time_ = now;
+    }
     upstream_port_->send_datagram(packet.datagram.get_bytes(), packet.ecn);
     last_upstream_time_ = now;
   }
   context_->reactor.schedule_timer(uplink_timer_, uplink_arrivals_.get_front_time());
   if (!upstream_port_ || !options_.idle_timeout) return;
-  const TimePoint close_time =
-      last_upstream_time_ + (has_carried_slice_
-                                 ? *options_.idle_timeout
-                                 : options_.initial_idle_timeout.value_or(*options_.idle_timeout));
+  Duration timeout = options_.initial_idle_timeout.value_or(*options_.idle_timeout);
+  if (last_upstream_time_ > upstream_open_time_ + (timeout / 2)) timeout = *options_.idle_timeout;
+  const TimePoint close_time = last_upstream_time_ + timeout;
   if (now >= close_time) {
     upstream_port_.reset();
   } else {

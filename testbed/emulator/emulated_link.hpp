@@ -39,8 +39,8 @@ struct EmulatedLinkOptions {
   /// Opens the upstream end for its first packet.
   PortFactory make_upstream_port;
 
-  /// Like a mapping of a NAT, the upstream end closes after this time without a packet. The second applies
-  /// until it has carried a slice.
+  /// Like a mapping of a NAT, the upstream end closes after this time without a packet. The second applies while
+  /// all its packets have been within half of that time.
   std::optional<Duration> idle_timeout;
   std::optional<Duration> initial_idle_timeout;
 };
@@ -101,10 +101,10 @@ class EmulatedLink {
   bool has_nat_;
   bool is_udp_blocked_;
   bool is_closed_ = false;
-  bool has_carried_slice_ = false;
   std::array<size_t, 2> mtu_bytes_;             ///< By Direction, without faults.
   std::array<TimePoint, 2> last_send_times_{};  ///< By Direction. Kernel timestamps can decrease slightly.
   TimePoint last_upstream_time_;                ///< Of the last packet at the upstream end.
+  TimePoint upstream_open_time_;
   TimePoint nat_expiry_time_;
   LinkTraffic traffic_;
   ClientMeter* meter_ = nullptr;

@@ -28,7 +28,8 @@ struct LinkFixture {
                     upstream_receiver = std::move(receiver);
                     return std::make_unique<RecordingPort>(upstream_datagrams);
                   },
-              .idle_timeout = idle_timeout}) {
+              .idle_timeout = idle_timeout,
+ .initial_idle_timeout = 3s}) {
     link.attach_downstream_end(arrivals, timer);
   }
 
@@ -91,7 +92,7 @@ TEST(EmulatedLink, SplitsAMessageAndSchedulesItsArrival) {
 
 TEST(EmulatedLink, ReopensItsUpstreamEndOnlyAfterTheIdleTimeout) {
   LinkFixture fixture({}, 5s);
-  for (const auto& [time, expected_count] : {std::pair(0s, 1), {4s, 1}, {8s, 1}, {15s, 2}}) {
+  for (const auto& [time, expected_count] : {std::pair(0s, 1), {5s, 2}, {7s, 2}, {11s, 2}, {18s, 3}}) {
     fixture.deliver_packets(kStartTime + time);
     fixture.send_uplink(kStartTime + time, Bytes{1});
     fixture.deliver_packets(kStartTime + time + 1s);
