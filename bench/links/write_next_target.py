@@ -21,11 +21,10 @@ FAULT_TIME_S = 1200
 FAULT_DURATION_S = 1200
 TIMEOUT_S = 30_000
 
-# In `queue`, a port carries this much per console in the time of all arrivals. A console needs about half of
-# it before it can declare its demand.
-QUEUE_PORT_BYTES_PER_CONSOLE = 3e6
+# In `queue`, a port carries this much per console in the time of all arrivals. Real ports cost too much.
+QUEUE_PORT_BYTES_PER_CONSOLE = 1e6
 QUEUE_ARRIVAL_END_S = 600
-QUEUE_SETTLE_S = 15
+QUEUE_SETTLE_S = 8
 
 
 class NextTarget(Rehearsal):

@@ -39,8 +39,8 @@ struct EmulatedLinkOptions {
   /// Opens the upstream end for its first packet.
   PortFactory make_upstream_port;
 
-  /// Like a mapping of a NAT, the upstream end closes after this time without a packet. The second applies while
-  /// all its packets have been within half of that time.
+  /// Like a mapping of a NAT, the upstream end closes after this time without a packet. The second applies
+  /// while all its packets have been within half of that time.
   std::optional<Duration> idle_timeout;
   std::optional<Duration> initial_idle_timeout;
 };

@@ -29,7 +29,7 @@ struct LinkFixture {
                     return std::make_unique<RecordingPort>(upstream_datagrams);
                   },
               .idle_timeout = idle_timeout,
- .initial_idle_timeout = 3s}) {
+              .initial_idle_timeout = 3s}) {
     link.attach_downstream_end(arrivals, timer);
   }
 
