@@ -31,7 +31,7 @@ CRASH_DURATION_S = 300
 OUTAGE_DURATION_S = 600
 ZONES_PER_LOST_REGION = 5
 
-# 1.5 times the limit. It bounds the cost of a run that has lost a machine.
+# About 1.5 times the limit. It bounds the cost of a run that has lost a machine.
 TIMEOUT_S = 6300
 
 # What `run` sustains without exceeding its limit of lag.
@@ -110,7 +110,8 @@ class Release(Rehearsal):
             "seed": seed,
             "run": {"environment": "cluster" if len(self.zone_names) > 1 else "single_host",
                     "cores": core_count, "memory_gib": MEMORY_GIB_PER_CORE * core_count,
-                    "setup_timeout_s": 60 + self.scale_time(540), "timeout_s": self.scale_time(TIMEOUT_S)},
+                    "setup_timeout_s": 60 + self.scale_time(540),
+                    "timeout_s": 60 + self.scale_time(TIMEOUT_S)},
             **self.get_network_tables(),
             "content": [{"name": "patch", "size_bytes": self.patch_bytes}],
             "client_groups": self.client_groups,

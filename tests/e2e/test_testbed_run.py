@@ -427,6 +427,6 @@ def test_generated_release_runs_with_zones(start_run):
     scenario = subprocess.check_output(
         [sys.executable, generator, "32-cores", "--zones", "2", "--console-factor", "0.004",
          "--time-factor", "0.001", "--without-limits"], text=True)
-    report = start_run(scenario.replace("timeout_s = 9.0", "timeout_s = 60"), "--threads", 2).read_report()
+    report = start_run(scenario, "--threads", 2).read_report()
     assert sum(node["counters"].get("rankcast_redirects_sent_total", 0) for node in report["nodes"]) > 0
     assert report["metrics"]["metered_byte_ratio"]["max"] > 0
