@@ -54,13 +54,14 @@ No log shows who holds an upload, so a holder also stores the record after 2 s i
 
 ## What a review found
 
-Three faults were in the plan, and the linearizability checker could see none: it models one name at a time, and no content. Each was reproduced in `RecoveryTest` first.
+The linearizability checker could see none of these faults. It models one name, without contents, channels or embargoes, and restores only backups.
 
 | Fault | Cause | Fix |
 |---|---|---|
 | The recovery deleted the only copies of a renamed content | Records went in the order of their names, 24 per request. The tombstone of the old name erased the files before the new name's record arrived | A record that replaces a stored manifest follows those that need its content. A reservation on the origins would have left an upload that only `purge` removes |
 | A channel returned to a version that the studio had rolled back | After a switch and a rollback, the router's record has the backup's target, like a repeated `--at-release`. The switch was signed again, and was due | Such a record keeps the switch only while the switch's target is under embargo |
 | A lost postponement ended an embargo | The backup's release time had passed, so the recovery released the version. The dry run did not list it, and recovering origins refuse a new time | A past release time is removed and listed as `overdue`. Future ones are listed |
+| After all stores were emptied, a late router served the old target of a channel for good, and the command said that nothing was needed | The origins had started a new network at epoch 0 before the first report. Earlier, they would have stored that record | The command also starts an epoch on voting origins without any record, and a router with an orphaned record asks for the epoch every 2 s. Once the new network has a record, the command exits 7 and names the remedy |
 
 On real processes, six mixes of current and 0.4.0 routers and consoles went through a restore with deltas, an unpublished base, a waiting preload, a `channel wait` and a running fetch.
 Every output was a published version, and every waiting command finished. A restarted router reports nothing, even with a disk cache, whose records may belong to another network.

@@ -238,7 +238,7 @@ class RoutingAgent::Implementation final : public FaceListener {
     if (catalog_.has_unlogged_names() && is_catalog_current() &&
         rankcast::has_loaded_read_quorum(catalog_, routes_))
       catalog_.remove_unlogged_names();
-    if (is_router()) orphans_.drop_lost_records(now);
+    if (is_router()) deadline_ = std::min(deadline_, orphans_.drop_lost_records(now));
 
     // From here on, callbacks can call schedule_poll().
     for (const NodeRevocation& revocation : trust_.take_received_revocations())

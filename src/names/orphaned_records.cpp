@@ -3,6 +3,12 @@
 #include "names/catalog_replicator.hpp"
 
 namespace rankcast {
+namespace {
+
+/// No message announces an epoch that voting origins start.
+constexpr Duration kEpochReadInterval = 2s;
+
+}  // namespace
 
 void OrphanedRecords::report_records() {
   if (routes_->list_remote_origins() == reported_origin_ids_) return;
@@ -30,13 +36,15 @@ void OrphanedRecords::send_to_origins(const NameRecord& record) const {
     send_message_(routes_->get_route(origin_ids.front()).next_hops.front(), record);
 }
 
-void OrphanedRecords::drop_lost_records(TimePoint now) {
-  if (reported_origin_ids_ == read_origin_ids_) return;
+TimePoint OrphanedRecords::drop_lost_records(TimePoint now) {
+  if (reported_origin_ids_ == read_origin_ids_ && now < next_read_time_) return next_read_time_;
   read_origin_ids_.clear();
-  if (reported_origin_ids_.empty() || !has_loaded_read_quorum(*catalog_, *routes_)) return;
+  next_read_time_ = kNoDeadline;
+  if (reported_origin_ids_.empty() || !has_loaded_read_quorum(*catalog_, *routes_)) return kNoDeadline;
   read_origin_ids_ = reported_origin_ids_;
   std::vector<RecordPointer> records = catalog_->list_records_missing_from(read_origin_ids_);
-  if (records.empty()) return;
+  if (records.empty()) return kNoDeadline;
+  next_read_time_ = now + kEpochReadInterval;
   barrier_->start_read(now, "", [this, records](TimePoint /*now*/, auto reports, bool is_last) {
     if (!has_read_quorum(reports)) {
       if (is_last) read_origin_ids_.clear();
@@ -51,6 +59,7 @@ void OrphanedRecords::drop_lost_records(TimePoint now) {
     }
     return true;
   });
+  return next_read_time_;
 }
 
 }  // namespace rankcast

@@ -24,8 +24,8 @@ class OrphanedRecords {
   /// Passes on the verified report of another router, at most once per set of reachable origins.
   void forward_report(const RecordPointer& record);
 
-  /// Call it before ReadBarrier::poll().
-  void drop_lost_records(TimePoint now);
+  /// Call it before ReadBarrier::poll(). Returns the next deadline.
+  TimePoint drop_lost_records(TimePoint now);
 
  private:
   void send_to_origins(const NameRecord& record) const;
@@ -38,6 +38,7 @@ class OrphanedRecords {
   std::map<std::string, RecordSet> forwarded_records_;
   std::vector<NodeId> reported_origin_ids_;  ///< The reachable origins at the last report.
   std::vector<NodeId> read_origin_ids_;      ///< The same at the last read, unless that has had no quorum.
+  TimePoint next_read_time_ = kNoDeadline;   ///< Set while a record waits for a later epoch.
 };
 
 }  // namespace rankcast

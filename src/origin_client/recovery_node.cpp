@@ -63,15 +63,21 @@ Result<> RecoveryNode::prepare_requests() {
     pages.emplace(session.replies.store_id.value_or(StoreId{}), session.replies.recovery_page);
   size_t origin_count = pages.size();
   size_t intact_count = 0;
-  uint64_t highest_epoch = evidence_.get_highest_epoch();
+  uint64_t min_round_epoch = UINT64_MAX;
+  uint64_t max_round_epoch = 0;
   std::vector<OriginReport> reports;
   for (const auto& [store_id, page] : pages) {
     origin_count = std::max<size_t>(origin_count, page.origin_count);
     if (page.is_store_intact) ++intact_count;
-    highest_epoch = std::max(highest_epoch, page.epoch);
+    min_round_epoch = std::min(min_round_epoch, page.epoch);
+    max_round_epoch = std::max(max_round_epoch, page.epoch);
     reports.push_back({.status = {.unix_time = page.unix_time}});
   }
-  if (intact_count >= get_read_quorum(origin_count)) return {};
+  const bool is_voting = intact_count >= get_read_quorum(origin_count);
+  // Emptied stores start a new network unless a router reports a record first. That network needs an epoch
+  // too.
+  if (is_voting && (evidence_.has_stored_record() || min_round_epoch > 0))
+    return pages.size() < origin_count ? Result<>{} : check_no_missing_record(max_round_epoch);
   if (pages.size() < (options_.allows_missing_origins ? get_majority(origin_count) : origin_count)) {
     return make_error(
         ErrorCode::kUnavailable,
@@ -81,12 +87,15 @@ Result<> RecoveryNode::prepare_requests() {
   }
   const uint64_t unix_time = get_median_time(reports).value_or(0);
   // A lost epoch that nobody reports is in the past, because a restored origin answers only after a delay.
-  const uint64_t epoch = std::max(highest_epoch + 1, unix_time / 1'000'000);
+  const uint64_t epoch =
+      std::max(std::max(evidence_.get_highest_epoch(), max_round_epoch) + 1, unix_time / 1'000'000);
   if (epoch > kMaxEpoch)
     return make_error(ErrorCode::kOther, "the epoch {} exceeds the limit of {}", epoch, kMaxEpoch);
   Result<RecoveryPlan> plan = plan_recovery(evidence_, epoch, unix_time, options_.private_keys);
   RANKCAST_RETURN_IF_ERROR(plan);
   plan_ = std::move(*plan);
+  // Only a vote may add a record now. Empty stores could import nothing but the tombstones of absent names.
+  if (is_voting) plan_ = RecoveryPlan{.epoch = epoch, .lost_records = plan_->lost_records};
   for (const NameRecord& record : plan_->switches) requests_.emplace_back(ScheduledSwitch{record});
   queue_records(plan_->channel_records);
   queue_records(plan_->other_records);
@@ -94,6 +103,16 @@ Result<> RecoveryNode::prepare_requests() {
   requests_.emplace_back(sign_statement(
       EpochStart{epoch, static_cast<uint16_t>(origin_count), signer.get_public_key()}, signer));
   return {};
+}
+
+Result<> RecoveryNode::check_no_missing_record(uint64_t min_epoch) const {
+  const RecordPointer record = evidence_.find_missing_record(min_epoch);
+  if (!record) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "the stores look intact, but a router has a record of {} that they lack\n  if they were emptied "
+      "or are snapshots, stop all origins, delete STORE/fingerprint, start them and repeat the command",
+      record->get_name());
 }
 
 void RecoveryNode::queue_records(std::span<const NameRecord> records) {

@@ -40,6 +40,7 @@ class RecoveryNode final : public Node, private RoutingDelegate {
   /// Returns the name after which the next page starts, or an empty string after the last page.
   std::string collect_rows();
   [[nodiscard]] Result<> prepare_requests();
+  [[nodiscard]] Result<> check_no_missing_record(uint64_t min_epoch) const;
   void queue_records(std::span<const NameRecord> records);
 
   RecoveryOptions options_;

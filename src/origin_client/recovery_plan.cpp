@@ -221,6 +221,22 @@ void RecoveryEvidence::add_row(const RecoveryRow& row) {
     name.held_content_ids.insert(row.record.get_manifest()->content_id);
 }
 
+bool RecoveryEvidence::has_stored_record() const {
+  return std::ranges::any_of(
+      names_, [](const auto& item) { return !item.second.stored_records.get_records().empty(); });
+}
+
+RecordPointer RecoveryEvidence::find_missing_record(uint64_t min_epoch) const {
+  for (const auto& [name, evidence] : names_) {
+    RecordPointer record = evidence.reported_records.find_current_record();
+    if (record && get_epoch(record->sequence_number) >= min_epoch &&
+        evidence.trusted_signatures.contains(record->signature) &&
+        !evidence.stored_records.covers_record(*record))
+      return record;
+  }
+  return nullptr;
+}
+
 Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
                                    std::span<const PrivateKey> private_keys) {
   return RecoveryPlanner(evidence, epoch, unix_time, private_keys).make_plan();

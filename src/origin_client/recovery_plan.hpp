@@ -23,6 +23,10 @@ class RecoveryEvidence {
   /// Ignores a record with an invalid signature.
   void add_row(const RecoveryRow& row);
   [[nodiscard]] const std::map<std::string, NameEvidence>& get_names() const { return names_; }
+  [[nodiscard]] bool has_stored_record() const;
+
+  /// Returns a trusted record of at least `min_epoch` that a router has and no store, or nullptr.
+  [[nodiscard]] RecordPointer find_missing_record(uint64_t min_epoch) const;
   [[nodiscard]] uint64_t get_highest_epoch() const { return highest_epoch_; }
 
  private:

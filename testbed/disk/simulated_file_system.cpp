@@ -183,9 +183,10 @@ Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const Path&
   const Path directory = normalize_path(path);
   RANKCAST_RETURN_IF_ERROR(disk_->check_directory(directory));
   std::vector<std::string> names;
-  for (const auto& [entry_path, inode] : disk_->entries) {
-    if (entry_path != directory && entry_path.parent_path() == directory)
-      names.push_back(entry_path.filename());
+  // Paths compare by components, so the descendants of a directory follow it directly.
+  for (auto entry = disk_->entries.upper_bound(directory);
+       entry != disk_->entries.end() && entry->first.native().starts_with(directory.native()); ++entry) {
+    if (entry->first.parent_path() == directory) names.push_back(entry->first.filename());
   }
   return names;
 }

@@ -82,6 +82,17 @@ class RecoveryTest : public testing::Test, public ReleaseFixture {
     for (const size_t index : started_indexes) cluster.restart_origin(index);
   }
 
+  /// The origins start a new network before the router reports its records.
+  void empty_stores() {
+    network.run_for(1s);
+    network.pause_node(router_host);
+    for (const size_t index : all_origins) cluster.stop_origin(index);
+    for (const size_t index : all_origins) cluster.wipe_origin(index);
+    for (const size_t index : all_origins) ASSERT_TRUE(cluster.wait_until_voting(index));
+    network.resume_node(router_host);
+    network.run_for(10s);
+  }
+
   RecoveryPlan recover_history(const RecoveryOptions& options = {}) {
     const Result<std::optional<RecoveryPlan>> plan = cluster.recover_history(all_origins, options);
     EXPECT_THAT(plan, is_success());
@@ -241,6 +252,43 @@ TEST_P(RenamedContentTest, RecoveryKeepsTheContentOfAnImportedName) {
               testing::UnorderedElementsAre(kTestName, "/studio/renamed"));
   network.run_for(3s);
   EXPECT_TRUE(cluster.serves_content(all_origins, content, "/studio/renamed"));
+}
+
+TEST_F(RecoveryTest, ContentWithoutARecordSurvivesTheRecoveryAndARestart) {
+  network.stop_node(router_host);
+  back_up_stores();
+  const Bytes next_content = make_content(1001);
+  const std::filesystem::path path = get_payload_path(
+      kStoreDirectory, cluster.publish_content(next_content, all_origins, kNextName).value().content_id);
+  for (SimulatedFileSystem& backup : backups)
+    ASSERT_THAT(backup.write_file(path, next_content), is_success());
+  restore_stores();
+  recover_history();
+  for (const size_t index : all_origins) {
+    cluster.restart_origin(index);
+    ASSERT_TRUE(cluster.wait_until_voting(index));
+    network.run_for(1s);
+    EXPECT_EQ(cluster.get_origin(index).disk.read_file(path), next_content);
+  }
+}
+
+TEST_F(RecoveryTest, EmptiedStoresThatAlreadyVoteOutnumberTheRecordsOfALateRouter) {
+  const uint64_t lost_version = set_channel(kTestName);
+  empty_stores();
+  EXPECT_THAT(list_record_names(recover_history().lost_records), ElementsAre(kTestName, kStableChannel));
+  EXPECT_FALSE(cluster.recover_history(all_origins).value());
+  network.run_for(3s);
+  EXPECT_THAT(resolve_name(kTestName, router_host), has_error(ErrorCode::kNotFound, ""));
+  ASSERT_THAT(cluster.publish_content(content, all_origins, kNextName), is_success());
+  EXPECT_GT(set_channel(kNextName), lost_version);
+  EXPECT_EQ(resolve_name(kStableChannel, router_host).value().name, kNextName);
+}
+
+TEST_F(RecoveryTest, StoresThatLookIntactButLackTheRecordOfARouterAreAnError) {
+  empty_stores();
+  ASSERT_THAT(cluster.publish_content(content, all_origins, kNextName), is_success());
+  EXPECT_THAT(cluster.recover_history(all_origins),
+              has_error(ErrorCode::kConflict, "delete STORE/fingerprint"));
 }
 
 TEST_F(RecoveryTest, MissingOriginNeedsTheOptionAndCatchesUpLater) {
