@@ -51,8 +51,10 @@ void run_surveys(SurveyOptions options, const std::string& inventory_path,
                  const SurveyNode::ResultHandler& handle_result) {
   const std::vector<std::string> inventory =
       inventory_path.empty() ? std::vector<std::string>() : load_inventory(inventory_path);
+  const bool ignores_unlisted_routers = !inventory.empty() && options.starts_prefetch;
   SurveyNode node(std::move(options), [&](TimePoint now, SurveyResult result) {
     if (!inventory.empty()) apply_inventory(inventory, result);
+    if (ignores_unlisted_routers) remove_unlisted_routers(inventory, result);
     return handle_result(now, std::move(result));
   });
   EventLoop loop;

@@ -78,4 +78,11 @@ void apply_inventory(std::span<const std::string> inventory, SurveyResult& resul
   }
 }
 
+void remove_unlisted_routers(std::span<const std::string> inventory, SurveyResult& result) {
+  const std::set labels(inventory.begin(), inventory.end());
+  std::erase_if(result.routers, [&](const RouterReport& router) {
+    return !labels.contains(router.node.get_label()) && !labels.contains(router.node.address.to_string());
+  });
+}
+
 }  // namespace rankcast

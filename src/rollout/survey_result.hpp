@@ -29,4 +29,7 @@ std::vector<NodeDescription> list_missing_nodes(const std::vector<NodeDescriptio
 /// identity, or a numeric address.
 void apply_inventory(std::span<const std::string> inventory, SurveyResult& result);
 
+/// Removes the reports of the routers that `inventory` does not list.
+void remove_unlisted_routers(std::span<const std::string> inventory, SurveyResult& result);
+
 }  // namespace rankcast

@@ -59,7 +59,12 @@ def test_prefetch_warms_all_routers_and_names_a_missing_one(network, routers):
     assert report["failures"] == [{"router": "edge-1", "error": "edge-1 does not answer"}]
     inventory_path = network.make_path("inventory")
     inventory_path.write_text(f"\ufeffParent \r\n\r\n{routers['edge-2'].address} # A comment\r\n")
-    run_survey(network, "prefetch", content.name, "--all", "--inventory", inventory_path)
+    small_router = network.start_router("--cache-size", "1MiB", peers=[routers["parent"]])
+    large_name = network.publish_content(3_000_000).name
+    wait_until(small_router.is_ready, "the router to be ready")
+    assert len(run_survey(network, "prefetch", large_name, "--all", expected_code=1)["failures"]) == 2
+    report = run_survey(network, "prefetch", large_name, "--all", "--inventory", inventory_path)
+    assert report["warm_router_count"] == 2
     inventory_path.write_text("edge-2\nedge-3")
     report = run_survey(network, "rollout", content.name, "--inventory", inventory_path)
     assert [row["node"] for row in report["unanswered"]] == ["edge-3"]
