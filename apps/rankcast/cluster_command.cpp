@@ -12,6 +12,7 @@
 #include "io/signal_receiver.hpp"
 #include "io/system.hpp"
 #include "io/temporary_directory.hpp"
+#include "store/witness.hpp"
 
 namespace rankcast {
 namespace {
@@ -160,8 +161,10 @@ class Cluster {
 void run_cluster(const ClusterArguments& arguments) {
   const SignalReceiver signals{SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGCHLD};
   std::optional<TemporaryDirectory> temporary_directory;
-  Cluster cluster(arguments.directory.empty() ? temporary_directory.emplace("rankcast-cluster").get_path()
-                                              : Path(arguments.directory));
+  std::optional<WitnessRemover> witness_remover;
+  if (arguments.directory.empty())
+    witness_remover.emplace(temporary_directory.emplace("rankcast-cluster").get_path());
+  Cluster cluster(temporary_directory ? temporary_directory->get_path() : Path(arguments.directory));
   cluster.start_nodes(arguments);
   print_line(arguments.prints_json ? format_json(cluster.describe_as_json()) : cluster.describe_as_text());
   while (signals.wait_for_signal() == SIGCHLD) cluster.remove_exited_nodes();

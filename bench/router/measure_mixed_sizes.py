@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / path) for path in (".", "tests/e2e")]
 from harness import Network  # type: ignore[import]  # noqa: E402
 
 CACHE_BYTES = 256 << 20

@@ -8,6 +8,7 @@
 #include "io/native_address.hpp"
 #include "io/system.hpp"
 #include "origin/origin_node.hpp"
+#include "store/witness.hpp"
 
 namespace rankcast {
 namespace {
@@ -48,7 +49,7 @@ Result<std::unique_ptr<DaemonService>> create_service(const DaemonContext& conte
   OriginOptions options = context.config.origin;
   options.faces = context.faces;
   options.trust_store = context.config.trust_store;
-  options.witness_directory = "/dev/shm";
+  options.witness_directory = kWitnessDirectory;
   options.label = make_label(context.listen_address);
   options.get_unix_time = [](TimePoint /*now*/) { return get_unix_timestamp(); };
   Result<std::unique_ptr<OriginNode>> origin =

@@ -7,6 +7,7 @@
 // A snapshot of the device preserves all of that, and only the Witness shows it.
 #pragma once
 
+#include "store/store_paths.hpp"
 #include "store/witness.hpp"
 
 namespace rankcast {
@@ -14,7 +15,7 @@ namespace rankcast {
 class RestoreDetector {
  public:
   RestoreDetector(FileSystem& file_system, const std::filesystem::path& store_directory)
-      : file_system_(&file_system), directory_(store_directory / "fingerprint") {}
+      : file_system_(&file_system), directory_(get_fingerprint_directory(store_directory)) {}
 
   /// Keeps the stored fingerprint if every marker is the original and no record is missing or put back, and
   /// takes `new_fingerprint` otherwise. Returns the argument for replace_marker() that stores `record_count`.

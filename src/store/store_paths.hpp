@@ -20,6 +20,10 @@ inline std::filesystem::path get_mirror_directory(const std::filesystem::path& s
   return store_directory / "mirror";
 }
 
+inline std::filesystem::path get_fingerprint_directory(const std::filesystem::path& store_directory) {
+  return store_directory / "fingerprint";
+}
+
 /// Exists from the detection of a restore until every content has been verified.
 inline std::filesystem::path get_unverified_marker_path(const std::filesystem::path& store_directory) {
   return store_directory / "unverified";

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/log.hpp"
-#include "content/name.hpp"
+#include "store/store_paths.hpp"
 
 namespace rankcast {
 namespace {
@@ -39,6 +40,20 @@ std::string get_mount_identity(FileSystem& file_system, const std::filesystem::p
   for (const char* driver_path : {"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs"})
     identity += fmt::format("-{}", get_file_id(driver_path / device_path.filename()).second);
   return identity;
+}
+
+WitnessRemover::~WitnessRemover() {
+  using std::filesystem::directory_iterator;
+  std::error_code error;
+  std::set<std::string> prefixes;
+  for (directory_iterator store(parent_directory_, error); store != directory_iterator();
+       store.increment(error))
+    prefixes.insert(make_directory_prefix({get_fingerprint_directory(store->path()).lexically_normal()}));
+  for (directory_iterator link(kWitnessDirectory, error); link != directory_iterator();
+       link.increment(error)) {
+    const std::string target = std::filesystem::read_symlink(*link, error);
+    if (prefixes.contains(target.substr(0, target.find('-') + 1))) std::filesystem::remove(*link, error);
+  }
 }
 
 Witness::Witness(FileSystem& file_system, std::string path_prefix, const Digest& run_id,

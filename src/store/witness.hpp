@@ -12,6 +12,8 @@
 
 namespace rankcast {
 
+inline constexpr const char* kWitnessDirectory = "/dev/shm";
+
 struct MarkerPosition {
   std::string directory;  ///< Copies of a store share their links, and have different absolute paths.
   Digest fingerprint{};
@@ -22,6 +24,20 @@ struct MarkerPosition {
 /// Returns a text that changes when the ext4, XFS or F2FS file system of `directory` is unmounted and mounted
 /// again, but not in a new mount namespace. For other file systems, it has only the device number.
 std::string get_mount_identity(FileSystem& file_system, const std::filesystem::path& directory);
+
+/// Removes the links of a temporary network, whose stores are the subdirectories of `parent_directory`. It
+/// must outlive the origins. It ignores errors, because a reboot removes the links too.
+class WitnessRemover {
+ public:
+  explicit WitnessRemover(const std::filesystem::path& parent_directory)
+      : parent_directory_(std::filesystem::absolute(parent_directory)) {}
+  WitnessRemover(const WitnessRemover&) = delete;
+  WitnessRemover& operator=(const WitnessRemover&) = delete;
+  ~WitnessRemover();
+
+ private:
+  std::filesystem::path parent_directory_;
+};
 
 enum class WitnessProof : uint8_t {
   kNone,

@@ -49,6 +49,7 @@ RunContext::RunContext(const Scenario& scenario, const RunOptions& options)
     throw std::runtime_error(fmt::format("--work-directory {} is not empty", directory_.string()));
   }
   directory_ = std::filesystem::absolute(directory_);
+  witness_remover_.emplace(get_path("hosts"));
   std::filesystem::create_directories(get_path("logs"));
   write_key_files();
 }

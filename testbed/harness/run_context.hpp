@@ -8,6 +8,7 @@
 #include "io/signal_receiver.hpp"
 #include "io/temporary_directory.hpp"
 #include "io/udp_socket.hpp"
+#include "store/witness.hpp"
 #include "testbed/harness/host_process.hpp"
 #include "testbed/harness/run_options.hpp"
 #include "testbed/scenario/scenario.hpp"
@@ -75,6 +76,7 @@ class RunContext {
   RunKeys keys_;
   std::optional<TemporaryDirectory> temporary_directory_;
   std::filesystem::path directory_;
+  std::optional<WitnessRemover> witness_remover_;
 
   /// All nodes use its port, each on its own address. It keeps other runs and wildcard sockets off that port,
   /// so that a crashed node can always bind its address again.

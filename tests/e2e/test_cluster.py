@@ -8,8 +8,11 @@ from pathlib import Path
 import pytest
 from harness import RANKCAST, Keys, is_process_running, run_command, run_rankcast, wait_until
 
+from tests.promises.witnesses import list_witnesses, remove_witnesses
+
 
 def start_cluster(network, *arguments):
+    network.callback(lambda: remove_witnesses(network.directory.glob("*/origin-?")))
     cluster = network.start_process("env", f"TMPDIR={network.directory}", RANKCAST, "cluster", *arguments)
     wait_until(lambda: cluster.read_stdout() or not cluster.is_running(), "the cluster to start")
     return cluster
@@ -65,6 +68,14 @@ def test_cluster_stops_every_node_when_it_exits(network, signal_number):
     if signal_number != signal.SIGKILL:
         cluster.wait_for_exit()
         assert not Path(description["directory"]).exists()
+
+
+def test_cluster_removes_the_witnesses_of_its_temporary_stores(network):
+    cluster = start_cluster(network)
+    store_directories = list(network.directory.glob("*/origin-?"))
+    wait_until(lambda: len(list_witnesses(store_directories)) == 2, "a witness of each origin")
+    cluster.terminate()
+    assert not list_witnesses(store_directories)
 
 
 def test_cluster_continues_without_a_killed_router(network):

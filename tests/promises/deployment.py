@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from .history import DaemonExit, History
+from .witnesses import remove_witnesses
 
 # Below the ephemeral range, so that no other socket takes the port of a killed daemon.
 FIRST_PORT = 21000
@@ -123,6 +124,7 @@ class Deployment(contextlib.ExitStack):
             network = [] if key_directory == "keys" else [f"--network-key={self.directory}/keys/network.key"]
             subprocess.run([self.program, "keygen", self.directory / key_directory, *network], check=True,
                            capture_output=True)
+        self.callback(remove_witnesses, (self.daemons[origin].data_directory for origin in self.origins))
         for node in self._ports:
             self.daemons[node] = Daemon(node, self._build_command(node), self.directory, self.history)
             self.daemons[node].disk_directory.mkdir(exist_ok=True)

@@ -8,6 +8,8 @@ import os
 import re
 from pathlib import Path
 
+from tests.promises.witnesses import remove_witnesses
+
 from .capture import Capture
 from .namespace import Namespace
 from .ports import find_free_address
@@ -62,6 +64,8 @@ class Network(contextlib.ExitStack):
         self.directory = directory
         self.keys = Keys(directory / "keys")
         self.origins = []
+        self._store_directories = []
+        self.callback(remove_witnesses, self._store_directories)
         self.programs = dict.fromkeys(["origin", "router", "publisher", "console"], RANKCAST)
         self._numbers = itertools.count(1)
 
@@ -100,6 +104,7 @@ class Network(contextlib.ExitStack):
     def start_origin(self, *arguments, store_directory=None, **options):
         """Takes the options `peers` (default: all origins), `listen`, `keys`, `identity` and `namespace`."""
         store_directory = store_directory or self.make_path("store")
+        self._store_directories.append(Path(store_directory))
         origin = self._start_node("origin", ["--store", store_directory, *arguments], **options)
         origin.store_directory = store_directory
         self.origins.append(origin)
