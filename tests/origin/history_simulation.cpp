@@ -293,8 +293,8 @@ class HistorySimulation {
 
   void check_liveness() {
     // A write error and a power loss can make the last intact store look restored. That recovery may lose
-    // nothing.
-    if (std::ranges::all_of(all_origins_, [this](size_t index) {
+    // nothing. With more origins, a catch-up that needs the command is a liveness error.
+    if (all_origins_.size() == 2 && std::ranges::all_of(all_origins_, [this](size_t index) {
           const nlohmann::json state = cluster_.get_origin(index).node->get_status().at("voting").at("state");
           return state != "current" && state != "intact";
         })) {

@@ -28,7 +28,7 @@ def require_command(*arguments):
 
 
 require_command("publish", write_tree("build", {"game.pak": generate_bytes(1)}), name, "--embargo")
-release_time = time.time() + 8
+release_time = time.time() + 11
 require_command("release", name, "--at", format_time(release_time))
 for origin in origins:
     run_tool(f"cp -a {origin.store} backup-{origin.label}")
