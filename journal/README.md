@@ -99,6 +99,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Repair without a peer, and verification against the disk](local-repair.md)
 - [The latency of a small publish](publish-latency.md)
 - [Channels and embargoes](channels-and-embargoes.md)
+- [Hiding the names under embargo from routers](hidden-names.md)
 - [Switching a channel at the release](scheduled-switches.md)
 - [Signed denials](signed-denials.md)
 - [Signed listings](signed-listings.md)

@@ -52,8 +52,13 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
     };
   }
 
-  void handle_read_failure(const GenerationKey& /*key*/, const Error& error) override {
-    if (!options_.is_alias) local_error_ = error;  // Another holder can still supply the repair.
+  void handle_read_failure(const GenerationKey& key, const Error& error) override {
+    if (options_.is_alias) {
+      // Another holder can still supply the repair.
+      repair_failure_ = fmt::format("\n  cannot rebuild generation {}: {}", key.index, error.message);
+    } else {
+      local_error_ = error;
+    }
   }
 
  private:
@@ -206,6 +211,13 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
                         "effect; it is safe to run the same command again",
                         options_.name, failure.message, origins_.format_statuses());
     }
+    if (!repair_failure_.empty() && !local_error_) {
+      return make_error(
+          failure.code,
+          "cannot publish {}: {}{}{}\n  if no origin has an intact copy, publish the files under a new name, "
+          "without --base",
+          options_.name, failure.message, origins_.format_statuses(), repair_failure_);
+    }
     const bool is_local = local_error_ || options_.origins.size() < kRequiredStoreCount;
     const bool is_resumable =
         (failure.code == ErrorCode::kUnavailable || failure.code == ErrorCode::kOther) &&
@@ -230,6 +242,7 @@ class PublisherNode::Implementation final : public GenerationServerDelegate {
   TimePoint vote_start_time_ = TimePoint::min();
   std::optional<AliasOutcome> aliases_;
   std::optional<Error> local_error_;
+  std::string repair_failure_;  ///< A line of the error message, or empty.
   std::optional<Result<Manifest>> result_;
 };
 

@@ -3,6 +3,13 @@
 #include "studio_operations/tree_packing.hpp"
 
 namespace rankcast {
+namespace {
+
+tl::unexpected<Error> make_incomplete_source_error() {
+  return make_error(ErrorCode::kUnavailable, "the source does not have all of its bytes");
+}
+
+}  // namespace
 
 GenerationRebuilder::GenerationRebuilder(SourceTree source, PackLayout layout, int compression_level)
     : source_(std::move(source)), layout_(std::move(layout)), compression_level_(compression_level) {
@@ -19,16 +26,15 @@ Result<> GenerationRebuilder::rebuild_generation(const GenerationKey& key, Mutab
     if (!content || content->content_id != key.content_id ||
         frame.range.offset >= generation_range.get_end() || frame.range.get_end() <= generation_range.offset)
       continue;
-    const std::optional<Bytes> bytes = rebuild_frame(frame_index);
-    if (!bytes) break;
+    const Result<Bytes> bytes = rebuild_frame(frame_index);
+    RANKCAST_RETURN_IF_ERROR(bytes);
     const ByteRange part = intersect_ranges(frame.range, generation_range);
     std::ranges::copy(ByteSpan(*bytes).subspan(part.offset - frame.range.offset, part.size_bytes),
                       destination.subspan(part.offset - generation_range.offset).begin());
     filled_bytes += part.size_bytes;
   }
   if (filled_bytes == destination.size()) return {};
-  return make_error(ErrorCode::kUnavailable, "the source does not determine generation {} of the content {}",
-                    key.index, to_string(key.content_id));
+  return make_incomplete_source_error();
 }
 
 std::optional<Bytes> GenerationRebuilder::read_decoded_frame(size_t frame_index) const {
@@ -49,11 +55,12 @@ std::optional<Bytes> GenerationRebuilder::read_decoded_frame(size_t frame_index)
   return filled_bytes == bytes.size() ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
-std::optional<Bytes> GenerationRebuilder::rebuild_frame(size_t frame_index) {
+Result<Bytes> GenerationRebuilder::rebuild_frame(size_t frame_index) {
   const PackFrame& frame = layout_.frames[frame_index];
   const Pack& pack = layout_.packs[frame.pack_index];
   std::optional<Bytes> decoded = read_decoded_frame(frame_index);
-  if (!decoded || pack.is_raw) return decoded;
+  if (!decoded) return make_incomplete_source_error();
+  if (pack.is_raw) return std::move(*decoded);
   const int first_level = compression_level_;
   for (int attempt = 0; attempt < kMaxCompressionLevel; ++attempt) {
     const int level = 1 + ((first_level - 1 + attempt) % kMaxCompressionLevel);
@@ -62,7 +69,10 @@ std::optional<Bytes> GenerationRebuilder::rebuild_frame(size_t frame_index) {
       return encoded;
     }
   }
-  return std::nullopt;
+  return make_error(
+      ErrorCode::kUnavailable,
+      "zstd {} compresses the source differently; run the command with the libzstd of the first publish",
+      get_zstd_version());
 }
 
 }  // namespace rankcast

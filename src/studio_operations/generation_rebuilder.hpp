@@ -24,7 +24,7 @@ class GenerationRebuilder {
   [[nodiscard]] std::optional<Bytes> read_decoded_frame(size_t frame_index) const;
 
   /// The layout does not have the compression level, so this searches for one that gives the stored size.
-  [[nodiscard]] std::optional<Bytes> rebuild_frame(size_t frame_index);
+  [[nodiscard]] Result<Bytes> rebuild_frame(size_t frame_index);
 
   PosixFileSystem file_system_;
   SourceTree source_;

@@ -14,6 +14,8 @@ Bytes encode_frame(ByteSpan bytes, int compression_level, const std::optional<Re
   return key ? encrypt_frame(*key, compressed) : Bytes(compressed.begin(), compressed.end());
 }
 
+std::string get_zstd_version() { return ZSTD_versionString(); }
+
 Result<Bytes> decode_frame(Bytes frame, const std::optional<ReleaseKey>& key) {
   if (key) frame = decrypt_frame(*key, frame).value_or(Bytes());
   // The error values are above the limit too.

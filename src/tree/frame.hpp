@@ -20,6 +20,9 @@ struct Pack {
 Bytes encode_frame(ByteSpan bytes, int compression_level, const std::optional<ReleaseKey>& key);
 Result<Bytes> decode_frame(Bytes frame, const std::optional<ReleaseKey>& key);
 
+/// Another version of zstd can encode the same bytes differently.
+std::string get_zstd_version();
+
 /// Returns the error for a signed content whose `part_name` does not follow the format.
 tl::unexpected<Error> make_format_error(std::string_view part_name);
 
