@@ -86,7 +86,7 @@ A model read each removed or changed line of an existing test. It had written on
 | `LinearizabilityTest.HoldsUnderClockSkew...` | Its liveness check runs `recover-history` if no store is intact | **Weaker, and tightened.** Any history could stop, and only a counter showed it. Now only a history with two origins may, which is the [known cost](explicit-recovery.md#who-must-recover) |
 | `restart_deletes_content_of_lost_change` | The origins stay `recovering` during their restart | **Weaker, and restored.** Only a voting origin deletes orphaned files, so the case no longer reached its rule. `RecoveryTest.ContentWithoutARecord...` does |
 | `restored_schedule_loses_to_lost_record` | The recovery takes 2 s of the 8 s before its release time | The same verdict, but it skipped in 1 of 2 runs under load. It now has 11 s |
-| `lost_rollback_delta_keeps_origins_unready` | The origins no longer store the lost records | The same verdict on an easier input. No test now reaches `Catalog::is_lost_delta`, which stores of 0.4.0 can still need |
+| `lost_rollback_delta_keeps_origins_unready` | The origins no longer store the lost records | **Weaker, and restored.** Stores of 0.4.0 can still have them. `RecoveryTest.RollbackDeltaWithout...` has that rule |
 | `LostRecordTest`, `ReplicationTest.RecordWithTwoDamagedCopies...`, `RoutingAgentTest`, and the other cases and tests that restore or copy all stores | They run `recover-history`. A router's record returns only through it | Intended by the break, with the same assertions. One test expects a late router's record to stay lost. The stored fixtures are copies, so only `test_rolling_upgrade.py` and `test_mixed_releases.py` upgrade without the command |
 | `TcpSharingTest` | Pinned to unbatched input | The same trace as before, but no longer the default. With the default, `AConsoleThatWasAlone...` has a stretch of 1.42 for a limit of 1.25 |
 | `FrameFetcherTest.LongBatch...` | The fetcher no longer selects frames | As strict: the same window, and each frame and generation once. `TreeContentTest.ThinUplinksAddUp` has the selection; its limit of 1.3 was set after a first run of 1.204 |

@@ -337,6 +337,20 @@ TEST_F(RecoveryTest, OriginStartsNoEpochForAnUntrustedKeyOrBeforeItsRecordsAreSi
   EXPECT_EQ(get_voting_state(0), "recovering");
 }
 
+// Release 0.4.0 has stored such records from routers.
+TEST_F(RecoveryTest, RollbackDeltaWithoutAnyContentIsNoBacklog) {
+  const Manifest owner = *read_records(kTestName).find_manifest({kTestName});
+  const auto store_lost_name = [&](const std::string& name) {
+    const Manifest manifest = sign_manifest({.name = name, .size_bytes = name.size()}, kTestPrivateKey);
+    const NameRecord record = sign_name_record(1, manifest, RecordStage::kCommitted, kTestPrivateKey);
+    EXPECT_THAT(cluster.send_store_request(0, RecoveredRecords{{record}}), is_success());
+    network.run_for(3s);
+    return cluster.get_metric(0, "rankcast_origin_replication_backlog");
+  };
+  EXPECT_EQ(store_lost_name(fmt::format("{}/.rankcast/{}/0", kTestName, to_string(owner.content_id))), 0);
+  EXPECT_EQ(store_lost_name(kNextName), 1);
+}
+
 TEST_F(RecoveryTest, SeveralPagesOfNamesAreSignedAgain) {
   constexpr size_t kNameCount = 2100;
   RecoveredRecords request;
