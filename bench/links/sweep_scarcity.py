@@ -46,6 +46,7 @@ CROWDS = {
     "idle-port": Crowd(uplink_mbps=300, port_mbps=10000),
     "flash-crowd": Crowd(uplink_mbps=300, arrival_end_s=5),
     "cold-restart": Crowd(uplink_mbps=300, restart_s=40),
+    "large-crowd": Crowd(uplink_mbps=600, port_mbps=4500, console_count=240),
     "two-routers": Crowd(uplink_mbps=150, port_mbps=450, cache_mb=100, router_count=2),
     "thin-uplinks": THIN_UPLINKS,
     "thin-uplinks-late": replace(THIN_UPLINKS, arrival_end_s=20),
