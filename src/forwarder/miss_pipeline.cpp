@@ -10,6 +10,10 @@ namespace {
 /// A router that decodes for its relays fetches at most this many times the rank that they need.
 constexpr size_t kMaxDecodeCostFactor = 3;
 
+/// How long an entry without demand keeps requesting. A console repeats a rejected Interest eight times in
+/// it.
+constexpr Duration kOutageLifetime = 8 * kNoRouteRetryDelay;
+
 /// Returns a copy, so that the caller can remove demands while it iterates.
 std::vector<PendingDemand> list_demands(const PitEntry& entry) {
   const auto demands = std::views::values(entry.get_demands());
@@ -68,7 +72,7 @@ void MissPipeline::add_demand(TimePoint now, const Demand& demand) {
     return;
   }
   merge_demand(now, demand, manifest);
-  retire_entry_if_unused(now, key);
+  retire_entry_if_unused(now + AdmissionQueue::kIdleLifetime, key);
 }
 
 void MissPipeline::cancel_demand(TimePoint now, const DemandCancellation& cancellation) {
@@ -148,7 +152,7 @@ std::optional<Nack> MissPipeline::check_demand(TimePoint now, const Demand& dema
 void MissPipeline::recheck_entry(TimePoint now, const GenerationKey& key, const std::optional<Route>& route) {
   for (const PendingDemand& pending : list_demands(*pit_.find_entry(key))) {
     if (const auto nack = filter_.check_route(now, pending.demand, route))
-      reject_demand(now, pending.demand.id, *nack);
+      reject_demand(now, pending.demand, *nack);
   }
 }
 
@@ -266,15 +270,17 @@ void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
   send_reply(std::move(reply));
 }
 
-void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
-  send_reply({.id = id, .nack = nack});
-  const std::optional<GenerationKey> key = pit_.remove_demand(id, DemandOutcome::kWithdrawn);
+void MissPipeline::reject_demand(TimePoint now, const Demand& demand, const Nack& nack) {
+  send_reply({.id = demand.id, .nack = nack});
+  const std::optional<GenerationKey> key = pit_.remove_demand(demand.id, DemandOutcome::kWithdrawn);
   if (!key) return;
   // After an outage, the console that retries first would otherwise take the uplink from the stalled ones.
-  const std::optional<Route> route =
-      pit_.find_entry(*key)->is_expedited() ? find_route(key->content_id) : std::nullopt;
+  // Detours form cycles, in which such entries would renew each other after the last console has left.
+  const std::optional<Route> route = pit_.find_entry(*key)->is_expedited() && !demand.is_detour()
+                                         ? find_route(key->content_id)
+                                         : std::nullopt;
   if (route && route->next_hops.empty()) {
-    retire_entry_if_unused(now, *key);
+    retire_entry_if_unused(now + kOutageLifetime, *key);
   } else {
     demote_entry_if_unneeded(now, *key);
     suspend_entry_if_unused(now, *key);
@@ -284,14 +290,14 @@ void MissPipeline::reject_demand(TimePoint now, DemandId id, const Nack& nack) {
 // An idle entry that kept requesting would renew its parent's entry, so the lifetimes on a path would add up.
 void MissPipeline::suspend_entry_if_unused(TimePoint now, const GenerationKey& key) {
   if (pit_.find_entry(key)->get_demands().empty()) consumer_.suspend_generation(key);
-  retire_entry_if_unused(now, key);
+  retire_entry_if_unused(now + AdmissionQueue::kIdleLifetime, key);
 }
 
-void MissPipeline::retire_entry_if_unused(TimePoint now, const GenerationKey& key) {
+void MissPipeline::retire_entry_if_unused(TimePoint expiry_time, const GenerationKey& key) {
   const PitEntry& entry = *pit_.find_entry(key);
   if (!entry.get_demands().empty()) return;
   if (entry.get_stage() == MissStage::kFetching) {
-    admission_.mark_idle(now, key);
+    admission_.mark_idle(expiry_time, key);
   } else if (!entry.is_admitted()) {
     remove_entry(key);
   }
@@ -364,7 +370,7 @@ void MissPipeline::handle_partial_generation(TimePoint now, const GenerationKey&
     if (entry->can_answer_partially(pending))
       answer_demand(*entry, pending.demand, entry->get_partial_source());
   }
-  retire_entry_if_unused(now, key);
+  retire_entry_if_unused(now + AdmissionQueue::kIdleLifetime, key);
 }
 
 void MissPipeline::handle_quarantine(TimePoint now, FaceId face_id, TimePoint end_time) {
@@ -384,7 +390,7 @@ void MissPipeline::handle_generation_rejected(TimePoint now, const GenerationKey
                             !route.next_hops.empty() && may_retry;
   for (const PendingDemand& pending : list_demands(*entry)) {
     if (level == WaitLevel{} ? !is_transient : pending.demand.get_level() == level)
-      reject_demand(now, pending.demand.id, filter_.make_rejection(now, pending.demand, route, nack.reason));
+      reject_demand(now, pending.demand, filter_.make_rejection(now, pending.demand, route, nack.reason));
   }
 }
 

@@ -64,9 +64,9 @@ class MissPipeline final : private ConsumerDelegate, private AdmissionDelegate {
 
   void send_reply(DemandReply reply);
   void answer_demand(const PitEntry& entry, const Demand& demand, std::shared_ptr<const SliceSource> source);
-  void reject_demand(TimePoint now, DemandId id, const Nack& nack);
+  void reject_demand(TimePoint now, const Demand& demand, const Nack& nack);
   void suspend_entry_if_unused(TimePoint now, const GenerationKey& key);
-  void retire_entry_if_unused(TimePoint now, const GenerationKey& key);
+  void retire_entry_if_unused(TimePoint expiry_time, const GenerationKey& key);
 
   /// Moves the entry's partial result to the content store.
   void remove_entry(const GenerationKey& key);

@@ -94,11 +94,11 @@ void AdmissionQueue::refund_turn(const AdmissionFlow& flow) {
     position->second -= std::min(position->second, static_cast<Round>(flow.round_stride));
 }
 
-void AdmissionQueue::mark_idle(TimePoint now, const GenerationKey& key) {
+void AdmissionQueue::mark_idle(TimePoint expiry_time, const GenerationKey& key) {
   PitEntry& entry = *pit_->find_entry(key);
   entry.set_stage(MissStage::kIdle);
-  entry.get_admission().expiry_time = now + kIdleLifetime;
-  idle_entries_.emplace(now + kIdleLifetime, key);
+  entry.get_admission().expiry_time = expiry_time;
+  idle_entries_.emplace(expiry_time, key);
   needs_poll_ = true;
 }
 

@@ -60,7 +60,7 @@ class AdmissionQueue {
   bool claim_memory(const GenerationKey& key);
 
   /// Starts the idle lifetime of an admitted entry. It expires earlier if a queued entry needs its memory.
-  void mark_idle(TimePoint now, const GenerationKey& key);
+  void mark_idle(TimePoint expiry_time, const GenerationKey& key);
 
   /// Releases the entry's memory without a callback. A queued entry's turn is refunded to its requester.
   void remove_entry(const GenerationKey& key);
