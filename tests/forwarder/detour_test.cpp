@@ -323,7 +323,7 @@ TEST_F(RouterNetworkTest, LateReadersJoinThePassesOfContentsThatFitTheCacheOnlyA
     network.run_for(3500ms);  // 60% of a fetch.
   }
   complete_fetches();
-  EXPECT_LE(count_copies(router.links), 3 * 1.65);  // Ascending reads cost 3 * 1.92.
+  EXPECT_LE(count_copies(router.links), 3 * 1.5);  // Ascending reads cost 3 * 1.92.
 }
 
 }  // namespace

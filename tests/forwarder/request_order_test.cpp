@@ -64,7 +64,7 @@ TEST_F(RequestOrderTest, EdgesAgreeOnTheParentsWhoseOriginLinksAreSaturated) {
     add_client({{edge->host, make_symmetric_link(100, 20ms)}});
   }
   complete_fetches();
-  EXPECT_LE(count_copies(origin_links), 1.28);  // Headers cost 1.06.
+  EXPECT_LE(count_copies(origin_links), 1.2);  // Headers cost 1.06.
 }
 
 TEST_F(RequestOrderTest, ConsoleOfAnEarlierReleaseIsToldWhereTheOtherReadersAre) {
