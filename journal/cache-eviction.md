@@ -55,3 +55,32 @@ It shares the policy. A slot is verified against the signed hash tree when it is
 write ordering or fsync, and a modified disk cannot make the router vouch for wrong bytes. The cost is that a read
 needs its hash page, which is cached like any generation. A stored digest per slot would avoid that, but detects only
 accidents.
+
+## Runs, and what a reader has passed
+
+Two faults showed once consoles [followed the cache](request-order.md). All figures are simulated.
+
+**Each reader protected the second behind it.** The tracker kept every request of the last second, so a generation that a reader had just passed had "a reader" one generation behind it, and the highest priority.
+A request now removes the record of the previous generation.
+
+**Sampled eviction fragments the cache,** and consoles copy the fragments. A console's runs grew far more slowly than the content, so a large tree would have fetched most ends of its runs twice
+([unordered-frames.md](unordered-frames.md)). A victim now takes its aligned block with it, except the entries that rank above a quantile of the sample.
+
+| A cache of a third of three releases, 48 consoles | Shortest mean run of a console, in generations | Most runs that a console has open |
+|---|---|---|
+| 200 MB: single generations | 18 | 30 |
+| 200 MB: at least 64 blocks, the median | 26 | 22 |
+| 1 GB: single generations | 31 | 118 |
+| 1 GB: at least 64 blocks, the median | 102 | 37 |
+| 1 GB: at least 32 blocks, the upper quartile | 115 | 25 |
+
+Percentage of misses in `eviction_benchmark`, whose consoles read in order, with caches of 10, 25 and 50%. The Zipf catalogs changed by at most 0.3.
+
+| Policy | 133 consoles in 1 h | Flash crowd |
+|---|---|---|
+| Before | 68.0, 46.7, 25.6 | 71.7, 41.2, 18.7 |
+| Only the newest request of a reader | 65.9, 46.0, 25.4 | 59.1, 37.8, 17.9 |
+| And 32 blocks, the upper quartile | 68.4, 48.3, 27.0 | 66.5, 44.6, 21.9 |
+| **And 64 blocks, the upper quartile** | 66.5, 46.5, 25.9 | 63.3, 41.4, 20.0 |
+
+Late readers of three releases fetched 4.46 contents before, 4.19 with the first change, and 4.15 with both, without headers. The crowds of [scarce-crowds.md](scarce-crowds.md) did not change beyond their noise.

@@ -1,11 +1,12 @@
 // The lookup table and the eviction policy of both cache tiers (journal/cache-eviction.md).
 // The generation that a current reader reaches last is evicted first. Among those that no reader approaches,
 // it is the one with the fewest hits per time in the cache. Within a content, a lower retention class
-// goes first.
+// goes first. The victim's neighbors follow it, so that the cache holds few, long runs.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <functional>
 #include <ranges>
 #include <unordered_map>
@@ -174,6 +175,9 @@ class CacheIndex {
   static constexpr size_t kSampleSize = 32;
   static constexpr size_t kRemovalBatchSize = 512;
 
+  /// The cache consists of this many to twice as many blocks, so one message can list all of its runs.
+  static constexpr size_t kMinBlockCount = 64;
+
   struct Entry {
     Value value{};
     size_t sample_index = 0;
@@ -216,8 +220,16 @@ class CacheIndex {
     }
   };
 
+  /// The neighbors of the last sampled victim. They follow it, except the most valuable ones.
+  struct Block {
+    ContentId content_id;
+    GenerationRange range;
+    double max_priority = 0;
+  };
+
   template <class Predicate>
   std::optional<GenerationKey> select_victim_item(const Predicate& is_evictable) {
+    if (const auto victim = select_victim_in_block(is_evictable)) return victim;
     const std::vector<Item*> candidates = sample_candidates(samples_.items, is_evictable);
     if (candidates.empty()) return std::nullopt;
     const GenerationKey& least_valuable_key = candidates.front()->first;
@@ -232,7 +244,31 @@ class CacheIndex {
         if (update_retention_class(content, *item) <= retention_class) return item->first;
       }
     }
-    return least_valuable_key;
+    // A hash scatters the share of a peer anyway.
+    if (content.get_items(RetentionClass::kOwner).items.size() < content.count_entries())
+      return least_valuable_key;
+    const auto block_size =
+        static_cast<GenerationIndex>(std::bit_floor((entries_.size() / kMinBlockCount) | 1));
+    const GenerationIndex begin = least_valuable_key.index / block_size * block_size;
+    block_ = {least_valuable_key.content_id,
+              {begin, begin + block_size},
+              get_priority(*candidates[candidates.size() * 3 / 4])};
+    return select_victim_in_block(is_evictable).value_or(least_valuable_key);
+  }
+
+  /// Removes the result, and the generations before it, from `block_`.
+  template <class Predicate>
+  std::optional<GenerationKey> select_victim_in_block(const Predicate& is_evictable) {
+    const auto content = contents_.find(block_.content_id);
+    while (content != contents_.end()) {
+      const auto index = content->second.generations.find_next_member(block_.range.begin);
+      if (!index || *index >= block_.range.end) break;
+      block_.range.begin = *index + 1;
+      Item& item = *entries_.find({block_.content_id, *index});
+      if (is_evictable(&item) && get_priority(item) <= block_.max_priority) return item.first;
+    }
+    block_.range = {};
+    return std::nullopt;
   }
 
   /// Returns a sample of the evictable items, the least valuable first. It is empty only if there is none.
@@ -281,6 +317,7 @@ class CacheIndex {
   ItemSet<&Entry::sample_index> samples_;  ///< Every entry.
   std::unordered_map<ContentId, Content> contents_;
   ContentSet withdrawn_content_ids_;
+  Block block_;
   uint64_t insertion_count_ = 0;
   Random random_;
 };

@@ -18,12 +18,21 @@ void ReaderTracker::record_request(TimePoint now, const GenerationKey& key) {
   if (epoch_.load(std::memory_order_relaxed) != epoch) epoch_.store(epoch, std::memory_order_relaxed);
 
   const size_t content_hash = std::hash<ContentId>{}(key.content_id);
+  if (key.index > 0) remove_reader(content_hash, key.index - 1);
   std::atomic<Region>& slot = regions_[(content_hash + (key.index / kRegionSize)) % kTableSize];
   Region region = slot.load(std::memory_order_relaxed);
   if (region.content_tag != get_content_tag(content_hash) || region.epoch != epoch) {
     region = {.content_tag = get_content_tag(content_hash), .epoch = epoch};
   }
   region.request_bits |= 1U << (key.index % kRegionSize);
+  slot.store(region, std::memory_order_relaxed);
+}
+
+void ReaderTracker::remove_reader(size_t content_hash, GenerationIndex index) {
+  std::atomic<Region>& slot = regions_[(content_hash + (index / kRegionSize)) % kTableSize];
+  Region region = slot.load(std::memory_order_relaxed);
+  if (region.content_tag != get_content_tag(content_hash)) return;
+  region.request_bits &= ~(1U << (index % kRegionSize));
   slot.store(region, std::memory_order_relaxed);
 }
 

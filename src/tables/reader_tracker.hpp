@@ -12,6 +12,7 @@ namespace rankcast {
 
 class ReaderTracker {
  public:
+  /// Moves a reader of the previous generation to `key`.
   void record_request(TimePoint now, const GenerationKey& key);
 
   /// Returns how many generations the nearest reader is behind `key`, or nullopt if none is within 1 GiB.
@@ -26,6 +27,8 @@ class ReaderTracker {
     uint16_t epoch = 0;
     uint32_t request_bits = 0;
   };
+
+  void remove_reader(size_t content_hash, GenerationIndex index);
 
   std::vector<std::atomic<Region>> regions_{kTableSize};
   std::atomic<uint16_t> epoch_ = 0;

@@ -40,6 +40,12 @@ TEST_F(ContentStoreTest, EvictsGenerationThatReaderReachesLast) {
   EXPECT_TRUE(store.find_generation(0, {.index = 110}));
 }
 
+TEST_F(ContentStoreTest, KeepsFewLongRunsOfASequentialRead) {
+  store.set_capacity(1024 * footprint_bytes);
+  for (GenerationIndex index = 0; index < 3000; ++index) insert_generation(index);
+  EXPECT_LE(store.get_generations({}).get_ranges().size(), 8);
+}
+
 TEST_F(ContentStoreTest, EvictsTheOnlyReplicaAmongManyOwnedGenerations) {
   constexpr GenerationIndex kOwnedCount = 200;
   store.set_capacity((kOwnedCount + 1) * footprint_bytes);
@@ -115,6 +121,10 @@ TEST(ReaderTrackerTest, FindsNearestRecentReaderOfSameContent) {
   EXPECT_EQ(readers.find_reader_distance({.index = 71}), 1);
   EXPECT_EQ(readers.find_reader_distance({.index = 10}), std::nullopt);
   EXPECT_EQ(readers.find_reader_distance({.content_id = {{0, 0, 1}}, .index = 71}), std::nullopt);
+  for (GenerationIndex index = 11; index <= 40; ++index)
+    readers.record_request(TimePoint{1s}, {.index = index});
+  EXPECT_EQ(readers.find_reader_distance({.index = 39}), std::nullopt);
+  EXPECT_EQ(readers.find_reader_distance({.index = 45}), 5);
   readers.record_request(TimePoint{3s}, {.index = 500});
   EXPECT_EQ(readers.find_reader_distance({.index = 71}), std::nullopt);
 }
