@@ -1,7 +1,7 @@
 """Detects this fault in the simulator: beside a corrupting router, routers still request a generation from
 each other 10 s after the last fetch has ended.
 
-About 1 in 16 timings shows it, and each change of the protocol selects other ones.
+About 1 in 30 timings showed it, and each change of the protocol selects other ones.
 
 Expected: no timing of the seed has a violation. CONTROL=1 runs the preceding seed once.
 """
