@@ -18,6 +18,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Announcements and referrals](discovery.md)
 - [Failover, backup paths, budgets and the rate limit](client-paths.md)
 - [Path scheduling and the end of a fetch](path-scheduling.md)
+- [One deadline per Interest](interest-deadlines.md)
 - [The client's window on long, fast paths](client-window.md)
 - [A connection that outlives its fetch](connection-reuse.md)
 - [Client packets during an outage](outage-traffic.md)
@@ -57,6 +58,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Which generation a console requests next, and from whom](request-order.md)
 - [Frames that arrive in any order](unordered-frames.md)
+- [Taking a generation from the neighbor that has it](neighbor-caches.md)
 - [Crowds behind small caches, with ordered service](scarce-crowds.md)
 - [Answer policy, and where coding gains](answer-policy.md)
 - [How far a partial subspace travels](partial-rank.md)

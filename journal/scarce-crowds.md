@@ -16,3 +16,39 @@ the pass's rate takes a part of each of k passes. A site with the uplink U and t
 
 `bench/links/scarcity_limit.py` computes the max-min fair schedule under both, with a cache that starts empty. It is achievable, and no lower bound: ordering beats it at a full port.
 The testbed's ordered time, which has an unlimited uplink, is a second reference.
+
+## Results
+
+`bench/links/sweep_scarcity.py` has three releases of 150, 200 and 250 MB, a cache of 200 MB, a port of 900 Mbit/s, and 48 consoles of 25 to 300 Mbit/s that arrive over 60 s. These are the figures before any change, on seed 1.
+
+| Case | Uplink, Mbit/s | Equal shares: mean / fair | Copies | Ordered: mean / fair | Worst console | Copies |
+|---|---|---|---|---|---|---|
+| Full port | 600 | | | 0.80 | 1.05 | 4.1 |
+| Full port and uplink | 300 | 1.00 | 2.2 | 0.80 | 1.05 | 4.2 |
+| Full uplink | 150 | 0.99 | 2.2 | 0.88 | 1.36 | 3.2 |
+| All arrive within 5 s | 300 | 1.01 | 1.06 | 0.69 | 1.03 | 2.6 |
+| A cold restart | 300 | 1.01 | 2.4 | 0.83 | 1.11 | 3.9 |
+| Two routers, each with half of everything | 300 | 1.03 | 4.2 | 0.86 | 1.21 | 5.6 |
+| 240 consoles, a port of 4,500 Mbit/s | 600 | | | 0.81 | 1.20 | 9.3 |
+| An idle port | 300 | | | 1.03 | 1.52 | 4.3 |
+
+Equal shares land on the model, which checks it. At ten times the sizes and times, three of the cases had 0.79, 0.84 and 1.02, and worst consoles of 1.04, 1.13 and 1.48.
+
+**Waiting consoles need no grouping.** We had expected ordering to lose behind a full uplink. It does fetch up to 2.4 times as many copies, but only while the uplink has room: a console that waits for misses does not count as backlogged, so the
+router admits more. With the full uplink, the mean is 42.7 s ordered and 48.1 s with equal shares. An unlimited uplink would allow 35.6 s, which bounds what any grouping could gain.
+
+**Fast consoles behind a full uplink miss the goal of 1.25.** A slow console takes its part of each pass in runs, so it ends with a few long gaps, and fills them with misses of its own.
+These runs take turns with the shared passes. The model has it take every k-th generation, which a hard disk could not write.
+
+## The caches of a site without peer links
+
+Four routers that each cache a third of a release, and 16 consoles that list all four, fetched 7.4 copies. A console whose link is full uses one router. With peer links the figure is 1.06.
+
+| Change, each in addition | Copies | Worst console |
+|---|---|---|
+| None | 7.4 | 1.01 |
+| A router with a small cache makes its consoles open their alternates, and they request no second copy while the other routers fill half of the link | 5.1 | 1.03 |
+| Each router takes the misses of one quarter of the content | 3.4 | 1.09 |
+
+We kept neither. The faces of one link keep whatever shares they have, so one router delivered 83% to a console, far beyond its cache. With fixed quarters, a face that has no work loses its rate and is closed, and its
+quarter moves to the others. The goal of 1.15 would need the consumer to set the rates of faces, and four faces per console. Peers need neither.

@@ -17,24 +17,38 @@ constexpr size_t kRetainedBacklogCount = 8;
 }  // namespace
 
 void AvailabilityTracker::send_queries(TimePoint now, const GenerationFetch& fetch) {
-  using Kind = AvailabilityMessage::Kind;
   ContentFetch& content = *fetch.content;
   const bool is_router = tables_->options.forwarding_context != nullptr;
   if (is_router ? content.layout.get_data_generation_count() < Consumer::kMinUnorderedRange
                 : content.unordered_generations.is_empty() && !watchers_.contains(fetch.key.content_id))
     return;
+  bool is_upstream_scarce = content.pending.size() > 1;
   for (const FaceId face_id : tables_->hops.get_route(content).next_hops) {
     const NextHop* hop = tables_->hops.find_hop(face_id);
     if (hop == nullptr || !hop->is_up) continue;
-    ContentSource& source = content.sources[face_id];
+    const ContentSource& source = content.sources[face_id];
+    is_upstream_scarce |= source.available.has_value();
     // A router that has stated no preference can only develop one through misses.
     const bool is_new = !is_router && source.next_query_time == TimePoint{};
-    if (now < source.next_query_time || (!is_new && !source.available && hop->waiting_count == 0)) continue;
-    source.next_query_time = kNoDeadline;
-    tables_->faces->send_message(
-        face_id, MessageChannel::kReadPosition,
-        encode_availability_message({fetch.key, is_router ? Kind::kRouterQuery : Kind::kQuery}));
+    if (is_new || source.available || hop->waiting_count > 0) send_query(now, fetch, face_id);
   }
+  if (!is_router) return;
+  for (const FaceId face_id : tables_->options.forwarding_context->get_detour_faces()) {
+    if (!is_upstream_scarce && content.find_available_set(face_id) == nullptr) continue;
+    const NextHop* hop = tables_->hops.find_or_add_hop(face_id);
+    if (hop != nullptr && hop->is_up && !tables_->hops.is_next_hop(content, face_id))
+      send_query(now, fetch, face_id);
+  }
+}
+
+void AvailabilityTracker::send_query(TimePoint now, const GenerationFetch& fetch, FaceId face_id) {
+  using Kind = AvailabilityMessage::Kind;
+  ContentSource& source = fetch.content->sources[face_id];
+  if (now < source.next_query_time) return;
+  source.next_query_time = kNoDeadline;
+  const Kind kind = tables_->options.forwarding_context != nullptr ? Kind::kRouterQuery : Kind::kQuery;
+  tables_->faces->send_message(face_id, MessageChannel::kReadPosition,
+                               encode_availability_message({fetch.key, kind}));
 }
 
 void AvailabilityTracker::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,

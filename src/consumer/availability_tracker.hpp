@@ -1,4 +1,4 @@
-// Asks the next hops which generations of a long read they have, and records their answers.
+// Asks the neighbors which generations of a long read they have, and records their answers.
 #pragma once
 
 #include "consumer/consumer_tables.hpp"
@@ -22,6 +22,7 @@ class AvailabilityTracker final : private FaceListener {
   void send_queries(TimePoint now, const GenerationFetch& fetch);
 
  private:
+  void send_query(TimePoint now, const GenerationFetch& fetch, FaceId face_id);
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
   void notify_watcher(ContentFetch& content);
   void cancel_backlog(const ContentFetch& content, FaceId face_id);

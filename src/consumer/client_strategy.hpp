@@ -11,6 +11,7 @@ class ClientStrategy final : public ForwardingStrategy {
 
   HopList select_hops(TimePoint now, const GenerationFetch& fetch) override;
   NextHop* find_retry_hop(TimePoint now, ContentFetch& content, HopSpan hops) override;
+  NextHop* find_caching_hop(TimePoint /*now*/, const GenerationFetch& /*fetch*/) override { return nullptr; }
   HopList select_initial_hops(const GenerationFetch& /*fetch*/, HopList hops) override { return hops; }
   HopList select_sources(const GenerationFetch& /*fetch*/, HopList hops) override { return hops; }
   std::optional<WaitLevel> find_wait_level(const GenerationFetch& fetch, FaceId /*face_id*/) override {

@@ -88,6 +88,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
       tables_.hops.update_waits(now, tables_.requests.get_requests());
       strategy_->update_estimates();
       sender_.retry_blocked_fetches();
+      starter_.add_cached_requests();
     }
     do {
       while (GenerationFetch* fetch = tables_.fetches.take_update()) update_fetch(now, *fetch);
@@ -349,16 +350,17 @@ UpstreamStatus Consumer::get_upstream_status(const ContentId& content_id) const 
   for (const NextHop* hop : tables.hops.list_usable_hops(implementation_->last_poll_time_, *content)) {
     status.max_latency = std::max(status.max_latency, hop->get_latency());
     status.rate_pps += hop->get_rate_pps();
+    status.has_scarce_hop |= content->find_available_set(hop->face_id) != nullptr;
   }
   return status;
 }
 
 GenerationSet Consumer::list_upstream_generations(const ContentId& content_id) const {
   GenerationSet generations;
-  const ContentFetch* content = implementation_->tables_.fetches.find_content(content_id);
+  ContentFetch* content = implementation_->tables_.fetches.find_content(content_id);
   if (content == nullptr) return generations;
   for (const auto& [face_id, source] : content->sources) {
-    if (!source.available) continue;
+    if (!source.available || !implementation_->tables_.hops.is_next_hop(*content, face_id)) continue;
     generations.add_ranges(source.available->get_ranges());
     generations.add_ranges(source.upstream.get_ranges());
   }

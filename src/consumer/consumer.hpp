@@ -102,6 +102,7 @@ struct UpstreamStatus {
   bool has_backlog = false;  ///< Generations wait for a request window.
   Duration max_latency{};    ///< From an Interest to its first slice.
   double rate_pps = 0;       ///< Of all links together.
+  bool has_scarce_hop = false;
 };
 
 using ScarcityHandler = std::function<GenerationSet()>;

@@ -25,6 +25,9 @@ inline constexpr Duration kMaxSliceGap = 100ms;
 inline constexpr int kMaxRateEstimateError = 4;
 inline constexpr Duration kOverdueMargin = 400ms;
 
+/// Covers a lost Interest and scheduling delays at both ends.
+inline constexpr Duration kWindowMargin = 40ms;
+
 /// Covers the rounds of repairs under heavy loss.
 inline constexpr int kOverdueRoundTrips = 8;
 
@@ -66,6 +69,9 @@ struct NextHop {
   uint64_t innovative_slice_count = 0;
   uint64_t dependent_slice_count = 0;
   size_t request_count = 0;
+
+  /// A console's overloaded router has accepted this many requests. It grows by one with each that completes.
+  std::optional<size_t> max_request_count;
   size_t outstanding_slices = 0;
   size_t urgent_slices = 0;     ///< The part of `outstanding_slices` that the neighbor sends first.
   size_t expedited_slices = 0;  ///< The part of `outstanding_slices` that has a window of its own.
@@ -118,6 +124,11 @@ struct NextHop {
   [[nodiscard]] Duration estimate_link_backlog() const {
     const size_t waiting_slices = waiting_count * kGenerationSize * kStripeCount;
     return get_transfer_time(outstanding_slices - std::min(outstanding_slices, waiting_slices));
+  }
+
+  /// Returns whether the link carries less than it could, and the window has room.
+  [[nodiscard]] bool has_idle_link() const {
+    return has_open_window() && estimate_link_backlog() < (smoothed_rtt * 3 / 2) + kWindowMargin;
   }
 
   /// For a new generation.
@@ -273,7 +284,7 @@ inline GenerationIndex find_cyclic_member(const GenerationSet& generations, Gene
   return generations.find_next_member(index).value_or(generations.get_ranges().front().begin);
 }
 
-/// What one next hop has said about a content.
+/// What one neighbor has said about a content.
 struct ContentSource {
   /// Set while the hop is scarce: any other generation costs it upstream traffic that it cannot spare.
   std::optional<GenerationSet> available;

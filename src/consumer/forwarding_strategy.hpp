@@ -17,6 +17,9 @@ class ForwardingStrategy {
   /// nullptr. It supplies all slices, so a wrong one wastes none of another hop.
   virtual NextHop* find_retry_hop(TimePoint now, ContentFetch& content, HopSpan hops) = 0;
 
+  /// Returns a neighbor with an idle link that has announced the unstarted generation as cached, or nullptr.
+  virtual NextHop* find_caching_hop(TimePoint now, const GenerationFetch& fetch) = 0;
+
   /// Returns the subset of `hops` that shares a generation from its start.
   virtual HopList select_initial_hops(const GenerationFetch& fetch, HopList hops) = 0;
 

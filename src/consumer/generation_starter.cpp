@@ -31,6 +31,23 @@ bool can_start_expedited_generation(const ContentFetch& content, HopSpan hops) {
 
 }  // namespace
 
+void GenerationStarter::add_cached_requests() {
+  for (const auto& [content_id, content] : tables_->fetches.get_contents()) {
+    if (content.pending.empty()) continue;
+    for (const auto& [face_id, source] : content.sources) {
+      const NextHop* hop = tables_->hops.find_hop(face_id);
+      if (hop == nullptr || !hop->has_idle_link()) continue;
+      for (const auto& [begin, end] : source.cached.get_ranges()) {
+        for (auto entry = content.generations.lower_bound(begin);
+             entry != content.generations.end() && entry->first < end; ++entry) {
+          if (entry->second.stage == GenerationFetch::Stage::kPending && !entry->second.has_sent_interest)
+            add_request(entry->second.key);
+        }
+      }
+    }
+  }
+}
+
 void GenerationStarter::start_generations(TimePoint now) {
   for (const GenerationKey& key : std::exchange(requested_keys_, {})) {
     GenerationFetch* fetch = tables_->fetches.find_fetch(key);
@@ -70,7 +87,11 @@ void GenerationStarter::start_out_of_turn(TimePoint now, GenerationFetch& fetch)
   if (fetch.content->is_small() && slice_count <= priority_slices_) {
     priority_slices_ -= slice_count;
     start_generation(now, fetch, hops, RequestPriority::kUrgent);
+  } else if (NextHop* caching_hop = strategy_->find_caching_hop(now, fetch)) {
+    tracker_->send_queries(now, fetch);
+    start_generation(now, fetch, {caching_hop}, RequestPriority::kNormal);
   } else if (!strategy_->needs_window(*fetch.content, hops)) {
+    tracker_->send_queries(now, fetch);
     start_generation(now, fetch, hops, RequestPriority::kNormal);
   }
 }

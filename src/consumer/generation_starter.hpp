@@ -18,6 +18,9 @@ class GenerationStarter {
     if (strategy_->has_competing_requesters()) requested_keys_.push_back(key);
   }
 
+  /// Calls add_request() for the pending generations that a neighbor with an idle link has cached.
+  void add_cached_requests();
+
   /// Starts generations until the request windows or the decoders are used up.
   void start_generations(TimePoint now);
 

@@ -87,7 +87,8 @@ HopList NextHopTable::list_usable_hops(TimePoint now, ContentFetch& content) {
   hops.reserve(get_route(content).next_hops.size());
   for (const FaceId face_id : get_route(content).next_hops) {
     NextHop* hop = find_or_add_hop(face_id);
-    if (hop != nullptr && hop->is_up && content.rejections.find_rejection(now, face_id) == nullptr)
+    if (hop != nullptr && hop->is_up && hop->request_count < hop->max_request_count.value_or(SIZE_MAX) &&
+        content.rejections.find_rejection(now, face_id) == nullptr)
       hops.push_back(hop);
   }
   const auto is_healthy = [now](const NextHop* hop) {

@@ -6,9 +6,6 @@
 namespace rankcast {
 namespace {
 
-// Covers a lost Interest and scheduling delays at both ends.
-constexpr Duration kWindowMargin = 40ms;
-
 // Interests travel with the feedback for about 24 slices, and a loss burst drops many such packets in a row.
 constexpr size_t kLossMarginSlices = 250;
 constexpr Duration kMaxLossMargin = 1s;

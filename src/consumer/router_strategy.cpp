@@ -105,6 +105,17 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
   return hops;
 }
 
+NextHop* RouterStrategy::find_caching_hop(TimePoint now, const GenerationFetch& fetch) {
+  if (fetch.has_sent_interest || context_->has_relayed_demand(fetch.key)) return nullptr;
+  for (const auto& [face_id, source] : fetch.content->sources) {
+    NextHop* hop = source.cached.contains(fetch.key.index) ? hops_->find_or_add_hop(face_id) : nullptr;
+    if (hop != nullptr && hop->is_up && hop->has_idle_link() && !hop->is_quarantined(now) &&
+        fetch.find_rejection(now, face_id) == nullptr && find_wait_level(fetch, face_id))
+      return hop;
+  }
+  return nullptr;
+}
+
 HopList RouterStrategy::select_initial_hops(const GenerationFetch& fetch, HopList hops) {
   // Relayed shares of several parents are what lets coding reach the min-cut (journal/partial-rank.md).
   NextHop* parent = context_->has_relayed_demand(fetch.key) ? nullptr : select_scarce_parent(fetch, hops);

@@ -16,6 +16,7 @@ class RouterStrategy final : public ForwardingStrategy {
   NextHop* find_retry_hop(TimePoint /*now*/, ContentFetch& /*content*/, HopSpan /*hops*/) override {
     return nullptr;
   }
+  NextHop* find_caching_hop(TimePoint now, const GenerationFetch& fetch) override;
   HopList select_initial_hops(const GenerationFetch& fetch, HopList hops) override;
   HopList select_sources(const GenerationFetch& fetch, HopList hops) override;
   std::optional<WaitLevel> find_wait_level(const GenerationFetch& fetch, FaceId face_id) override;

@@ -129,6 +129,10 @@ void SliceReceiver::handle_slice(TimePoint now, uint64_t tag, const ReceivedSlic
     hop.is_impaired = request.get_overdue_time(now) > Duration{};
   // A neighbor that answers a verified_only Interest states that the slice is verified, in any form.
   const DecodeAttempt::Source source{hop.face_id, slice.coefficients.empty() || request.verified_only};
+  if (hop.max_request_count && request.remaining_total == 1) {
+    // The rejected generations continue before a new one starts.
+    if (hop.request_count >= (*hop.max_request_count)++) tables_->next_check_time = now;
+  }
   tables_->requests.count_slice(tag, slice.stripe);
 
   if (fetch.attempt && fetch.attempt->decoded) {  // A reservation can outlast the decoding.
@@ -193,6 +197,8 @@ void SliceReceiver::handle_nack(TimePoint now, uint64_t tag, const Nack& nack) {
     (covers_content(nack.reason) ? fetch.content->rejections : fetch.rejections)
         .add_rejection(now, request.hop->face_id, nack);
     request.hop->last_nack_reason = nack.reason;
+    if (nack.reason == NackReason::kOverloaded && tables_->options.forwarding_context == nullptr)
+      request.hop->max_request_count = std::max<size_t>(1, request.hop->request_count - 1);
     if (is_detour) {
       fetch.rejections.add_rejection(now, request.hop->face_id, {nack.reason, kMinDetourRetryDelay});
       request.hop->detour_backoff.record_rejection(now);

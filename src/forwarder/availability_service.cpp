@@ -1,7 +1,5 @@
 #include "forwarder/availability_service.hpp"
 
-#include "consumer/availability_message.hpp"
-
 namespace rankcast {
 namespace {
 
@@ -19,9 +17,9 @@ constexpr size_t kSlicesPerEvaluation = 4 * kGenerationSize * kStripeCount;
 /// Consoles that take equal coded shares of the same generations use 93% or more.
 constexpr double kMinUsedFraction = 0.85;
 
-/// Two consoles that start together can request different generations for two evaluations, and then agree.
+/// Two consoles that start a second apart can take different shares for five evaluations, and then agree.
 /// Each further console makes that less likely.
-constexpr size_t kMinDivergenceScore = 4;
+constexpr size_t kMinDivergenceScore = 8;
 
 /// A shorter run would cost a hard disk more time for the seek than for the write.
 constexpr GenerationIndex kMinRunLength = 4;
@@ -33,6 +31,20 @@ GenerationSet select_long_ranges(const GenerationSet& generations, GenerationInd
   std::ranges::stable_sort(ranges, std::greater{}, get_length);
   GenerationSet selection;
   selection.add_ranges(std::span(ranges).first(std::min(ranges.size(), kMaxAvailableRangeCount)));
+  return selection;
+}
+
+// The hash by which its children select parents leaves a router with single generations. A child needs those
+// around its own position.
+GenerationSet select_next_ranges(const GenerationSet& generations, GenerationIndex index) {
+  const std::span ranges = generations.get_ranges();
+  if (ranges.size() <= kMaxAvailableRangeCount) return generations;
+  const auto position = static_cast<size_t>(
+      std::ranges::upper_bound(ranges, index, {}, &GenerationRange::end) - ranges.begin());
+  const size_t first = std::min(position - std::min(position, kMaxAvailableRangeCount / 4),
+                                ranges.size() - kMaxAvailableRangeCount);
+  GenerationSet selection;
+  selection.add_ranges(ranges.subspan(first, kMaxAvailableRangeCount));
   return selection;
 }
 
@@ -51,6 +63,13 @@ GenerationSet list_pending_generations(const Pit& pit, const ContentId& content_
 
 bool AvailabilityService::Content::has_divergent_readers() const {
   return divergence_score >= kMinDivergenceScore;
+}
+
+void AvailabilityService::Content::evaluate_use(size_t console_count) {
+  const bool is_divergent =
+      static_cast<double>(used_slice_count) < kMinUsedFraction * static_cast<double>(offered_slice_count);
+  divergence_score = is_divergent ? divergence_score + ((console_count - 1) * (console_count - 1)) : 0;
+  fetched_slice_count = offered_slice_count = used_slice_count = 0;
 }
 
 GenerationIndex AvailabilityService::Content::get_position() const {
@@ -78,25 +97,25 @@ void AvailabilityService::record_arrival(TimePoint now, const GenerationKey& key
   if (item == contents_.end()) return;
   Content& content = item->second;
   content.miss_time = now;
-  const size_t client_count = context_->get_client_weight(key.content_id);
-  const bool has_backlog = consumer_->get_upstream_status(key.content_id).has_backlog;
-  if (has_backlog) content.backlog_end_time = now + kReaderLifetime;
-  if (content.has_divergent_readers() || client_count < 2 || !has_backlog) return;
+  const size_t console_count = pit_->get_weights().get_console_count(key.content_id);
+  const UpstreamStatus upstream = consumer_->get_upstream_status(key.content_id);
+  if (upstream.has_backlog) content.backlog_end_time = now + kReaderLifetime;
+  content.is_measuring = !content.has_divergent_readers() && console_count > 1 &&
+                         (upstream.has_backlog || upstream.has_scarce_hop);
+  if (!content.is_measuring) return;
+  if (content.fetched_slice_count >= kSlicesPerEvaluation) content.evaluate_use(console_count);
   const auto& earlier_source = entry.get_partial_source();
   const size_t slice_count =
       sum_counts(ranks) -
       std::min(sum_counts(ranks), earlier_source ? sum_counts(earlier_source->get_ranks()) : 0);
   content.fetched_slice_count += slice_count;
-  content.offered_slice_count += slice_count * client_count;
-  for (const auto& [id, pending] : entry.get_demands()) {
-    if (pending.demand.client_address)
-      content.used_slice_count += std::min(slice_count, sum_counts(pending.demand.interest.counts));
-  }
-  if (content.fetched_slice_count < kSlicesPerEvaluation) return;
-  const bool is_divergent = static_cast<double>(content.used_slice_count) <
-                            kMinUsedFraction * static_cast<double>(content.offered_slice_count);
-  content.divergence_score = is_divergent ? content.divergence_score + client_count - 1 : 0;
-  content.fetched_slice_count = content.offered_slice_count = content.used_slice_count = 0;
+  content.offered_slice_count += slice_count * console_count;
+}
+
+void AvailabilityService::record_answer(const Demand& demand) {
+  const auto item = contents_.find(demand.interest.key.content_id);
+  if (item != contents_.end() && item->second.is_measuring && demand.client_address)
+    item->second.used_slice_count += sum_counts(demand.interest.counts);
 }
 
 std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan request) {
@@ -112,10 +131,14 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
     return encode_availability_message({{message->key.content_id, 0}, Kind::kAnyOrder});
   auto& [content_id, content] = *item;
   if (now >= content.answer_expiry_time) {
-    content.answer = encode_availability_message(make_answer(content_id));
+    content.cached = context_->list_cached_generations(content_id);
+    content.answer = make_answer(content_id, content.cached);
     content.answer_expiry_time = now + kAnswerLifetime;
   }
-  return content.answer;
+  if (message->kind == Kind::kQuery) return encode_availability_message(content.answer);
+  AvailabilityMessage answer = content.answer;
+  answer.cached = select_next_ranges(content.cached, message->key.index);
+  return encode_availability_message(answer);
 }
 
 // Consoles that read together need only one pass through any cache, and keep their coded shares.
@@ -139,11 +162,12 @@ bool AvailabilityService::is_cache_scarce() const {
   return size_bytes > context_->get_cache_size();
 }
 
-AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id) const {
+AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id,
+                                                     const GenerationSet& cached) const {
   const UpstreamStatus upstream = consumer_->get_upstream_status(content_id);
   return {.key = {content_id, 0},
           .kind = AvailabilityMessage::Kind::kAvailability,
-          .cached = select_long_ranges(context_->list_cached_generations(content_id), kMinRunLength),
+          .cached = select_long_ranges(cached, kMinRunLength),
           .pending = select_long_ranges(list_pending_generations(*pit_, content_id), 1),
           .upstream = select_long_ranges(consumer_->list_upstream_generations(content_id), 1),
           .upstream_latency = upstream.max_latency,

@@ -4,12 +4,11 @@
 
 #include <deque>
 
+#include "consumer/availability_message.hpp"
 #include "consumer/consumer.hpp"
 #include "forwarder/router_context.hpp"
 
 namespace rankcast {
-
-struct AvailabilityMessage;
 
 class AvailabilityService {
  public:
@@ -22,6 +21,9 @@ class AvailabilityService {
   /// Call it before the demands of `entry` are answered from a source with `ranks`.
   void record_arrival(TimePoint now, const GenerationKey& key, const PitEntry& entry,
                       const StripeCounts& ranks);
+
+  /// Also for an answer from a cached partial result, which is how a console that lags shares the uplink.
+  void record_answer(const Demand& demand);
 
   /// Returns nullopt if `request` needs no answer.
   std::optional<Bytes> answer_request(TimePoint now, ByteSpan request);
@@ -36,17 +38,22 @@ class AvailabilityService {
     std::deque<GenerationIndex> missed_indexes;
 
     // Of the arrivals over a saturated uplink since the last evaluation.
+    bool is_measuring = false;
     size_t fetched_slice_count = 0;
     size_t offered_slice_count = 0;  ///< Each slice once for every console that was waiting.
     size_t used_slice_count = 0;
     size_t divergence_score = 0;  ///< Of the consecutive evaluations in which the consoles used too little.
 
-    Bytes answer;  ///< The sets, for all queries until `answer_expiry_time`.
+    // For all queries until `answer_expiry_time`.
+    AvailabilityMessage answer;
+    GenerationSet cached;
     TimePoint answer_expiry_time;
 
     /// Returns whether the consoles wait for different generations or shares, so that each gets only a part
     /// of the uplink. That stays true until they have finished.
     [[nodiscard]] bool has_divergent_readers() const;
+
+    void evaluate_use(size_t console_count);
 
     /// Returns the median of the recent misses, which a reader that has just begun does not move.
     [[nodiscard]] GenerationIndex get_position() const;
@@ -56,7 +63,8 @@ class AvailabilityService {
 
   /// Returns whether the answer to `query` has the sets.
   bool evaluate_query(TimePoint now, const AvailabilityMessage& query, Content& content);
-  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id) const;
+  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id,
+                                                const GenerationSet& cached) const;
   [[nodiscard]] std::optional<Bytes> propose_position(const GenerationKey& start,
                                                       const Content& content) const;
 

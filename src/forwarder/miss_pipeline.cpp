@@ -266,6 +266,7 @@ void MissPipeline::answer_demand(const PitEntry& entry, const Demand& demand,
       !routing_->get_peer_group().get_members().empty())
     reply.paced_content_id = demand.interest.key.content_id;
   stall_detector_.record_answer(demand);
+  availability_.record_answer(demand);
   pit_.remove_demand(reply.id, DemandOutcome::kAnswered);
   send_reply(std::move(reply));
 }

@@ -17,7 +17,10 @@ class DemandWeights {
     FaceLoad& face = content.faces[demand.id.face];
     const uint16_t weight = demand.client_address ? 1 : std::min(demand.interest.weight, kMaxNeighborWeight);
     content.total_weight = content.total_weight + weight - face.weight;
-    if (demand.client_address && face.demand_count == 0) ++content.client_count;
+    if (demand.client_address && face.demand_count == 0) {
+      ++content.client_count;
+      ++content.console_face_counts[demand.requester];
+    }
     face = {face.demand_count + 1, weight};
   }
 
@@ -26,7 +29,11 @@ class DemandWeights {
     const auto face = content->second.faces.find(demand.id.face);
     if (--face->second.demand_count > 0) return;
     content->second.total_weight -= face->second.weight;
-    if (demand.client_address) --content->second.client_count;
+    if (demand.client_address) {
+      --content->second.client_count;
+      std::map<NodeId, size_t>& face_counts = content->second.console_face_counts;
+      if (--face_counts[demand.requester] == 0) face_counts.erase(demand.requester);
+    }
     content->second.faces.erase(face);
     if (content->second.faces.empty()) contents_.erase(content);
   }
@@ -41,6 +48,12 @@ class DemandWeights {
     return read_weight(content_id, &ContentLoad::client_count);
   }
 
+  /// Returns how many consoles wait for the content. Each can have several faces.
+  [[nodiscard]] size_t get_console_count(const ContentId& content_id) const {
+    const auto content = contents_.find(content_id);
+    return content == contents_.end() ? 0 : content->second.console_face_counts.size();
+  }
+
  private:
   struct FaceLoad {
     size_t demand_count = 0;
@@ -50,6 +63,7 @@ class DemandWeights {
     size_t total_weight = 0;
     size_t client_count = 0;
     std::map<WorkerFaceId, FaceLoad> faces;
+    std::map<NodeId, size_t> console_face_counts;
   };
 
   [[nodiscard]] uint16_t read_weight(const ContentId& content_id, size_t ContentLoad::* field) const {

@@ -37,6 +37,10 @@ class MemoryServer final : public InterestHandler {
     interests.push_back(interest);
     if (behavior == Behavior::kReject) faces.reject_interest(face_id, request_id, {NackReason::kNoRoute});
     if (behavior != Behavior::kAnswer) return;
+    if (faces.get_open_interest_count(face_id) > max_open_count) {
+      faces.reject_interest(face_id, request_id, {NackReason::kOverloaded, 200ms});
+      return;
+    }
     faces.answer_interest(face_id, request_id,
                           testbed::make_corrupting_source(generations_->at(interest.key.index), corruption));
   }
@@ -49,6 +53,7 @@ class MemoryServer final : public InterestHandler {
   FaceTable faces;
   Behavior behavior = Behavior::kAnswer;
   std::vector<Interest> interests;
+  size_t max_open_count = SIZE_MAX;
   size_t cancel_count = 0;
   testbed::LinkId link{};
   FaceId client_face_id{};

@@ -345,5 +345,22 @@ TEST_F(ConsumerTest, SlicesOfASlowCleanPathAreProgressAfterAMismatch) {
   }
 }
 
+TEST_F(ConsumerTest, OverloadedRouterGetsOnlyAsManyInterestsAsItAccepts) {
+  MemoryServer& server = add_server(20, 20ms);
+  server.max_open_count = 1;
+  request_content(40 * kGenerationBytes);
+  ASSERT_TRUE(wait_for_content(30s));
+  EXPECT_LE(server.interests.size(), 3 * data_generation_count_);
+}
+
+TEST_F(ConsumerTest, WindowRecoversAfterAnOverload) {
+  MemoryServer& server = add_server(100, 40ms);
+  server.max_open_count = 1;
+  request_content(200 * kGenerationBytes);
+  network_.run_for(1s);
+  server.max_open_count = SIZE_MAX;
+  EXPECT_TRUE(wait_for_content(6s));  // The link needs 4.4 s, and one request at a time 12 s.
+}
+
 }  // namespace
 }  // namespace rankcast

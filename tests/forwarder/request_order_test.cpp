@@ -67,6 +67,17 @@ TEST_F(RequestOrderTest, EdgesAgreeOnTheParentsWhoseOriginLinksAreSaturated) {
   EXPECT_LE(count_copies(origin_links), 1.2);  // Headers cost 1.06.
 }
 
+TEST_F(RequestOrderTest, SaturatedRouterTakesWhatItsChildHasFromAnotherParent) {
+  const testbed::HostId origin = add_origin(256);
+  const TestRouter& left = add_router({{origin, make_symmetric_link(20, 20ms)}});
+  const TestRouter& right = add_router({{origin, make_symmetric_link(20, 20ms)}});
+  add_client({{add_router({{left.host}, {right.host}}).host, kAccessLink}});
+  network.run_for(3s);
+  add_client({{left.host, kAccessLink}});
+  complete_fetches(13s);  // The access link needs 11.2 s, and one uplink 28 s.
+  EXPECT_LE(count_copies({left.links[0], right.links[0]}), 1.2);
+}
+
 TEST_F(RequestOrderTest, ConsoleOfAnEarlierReleaseIsToldWhereTheOtherReadersAre) {
   const TestRouter& router = add_router({{add_origin(256)}}, {.cache_size_bytes = 64 * kGenerationBytes});
   ProbeNode& probe = add_probe(router);

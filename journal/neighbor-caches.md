@@ -1,0 +1,52 @@
+# Taking a generation from the neighbor that has it
+
+All figures are simulated, unless they are marked as real. A "share" is the worst console's share of its min-cut on the graphs of `bench/baselines/random_graphs.py`.
+
+## Problem
+
+After the first [request order](request-order.md), the origins sent up to 1.3 copies over saturated links, and the median share was 83%. Traces of every Interest showed four causes:
+
+1. **A parent's set was nearly empty.** Its children's hash leaves it single generations, and it listed only runs of four.
+2. **A router fetched from the origin what its child had,** from another parent. Detours compare latencies, and do not know what a neighbor holds.
+3. **An edge with a fast link to a saturated parent never became scarce,** because the backlog was at the parent.
+4. **The test for divergent consoles counted faces.** A console that probed TCP counted twice, and one that was served from cached partial results counted as unserved. That took the coding gain from a butterfly
+   whose consoles start a second apart, in 3 of 6 seeds.
+
+## Copies from the origins
+
+Two or three cores have origin links of 10 to 50 Mbit/s, and four edges have all of them as parents. The cells are over 12 runs; headers cost 1.05.
+
+| Design | Mean | Worst | Mean of the worst stretch |
+|---|---|---|---|
+| Before | 1.163 | 1.28 | 1.143 |
+| Parents list single generations | 1.163 | 1.30 | 1.145 |
+| Routers ask all neighbors, and use idle links to those that have a generation | 1.136 | 1.25 | 1.128 |
+| **Both** | 1.120 | 1.17 | 1.110 |
+| Both, but the choice is made only at the generation's turn | 1.129 | 1.21 | 1.116 |
+
+We had expected the first change alone to do it.
+
+## Reading ahead
+
+A scarce router also requested, without any demand, whatever a neighbor with an idle link had and it lacked. With all nodes as receivers, that is how a swarm reaches its min-cut.
+
+| 200 graphs, with a quicker test for divergence | Mean | Median | p90 | Worst |
+|---|---|---|---|---|
+| Before | 81.6% | 82.5% | 68.4% | 44% |
+| **Only requested generations** | 83.7% | 85.6% | 71.7% | 52% |
+| Reading ahead | 83.1% | 84.0% | 70.5% | 59% |
+
+It helps where the min-cut leads down to an edge and up again to another parent, as in the worst graph. Elsewhere two edges read the same generations ahead over their thin links, and their common consoles can use only one.
+It also sends bytes that nobody has requested, so we did not keep it. Queries every 80 ms instead of 250, and passing the children's sets on, changed the mean by less than the noise of half a point.
+
+## Coded shares against whole generations
+
+| When an edge with two waiting consoles is scarce | Mean share on 32 graphs | Butterfly's stretch, 4 seeds |
+|---|---|---|
+| After four evaluations, and only with its own backlog | 79.4% | 1.08 to 1.10 |
+| Also behind a scarce parent | 80.3 to 80.9% | 1.09 to 1.11 |
+| After two evaluations of half the size | 81.5% | 1.15 to 1.38 |
+| At the first backlog, so that consoles hardly use coded shares | 82.4% | 1.17 to 1.32 |
+
+Coding wins 7 to 20% where consoles have equal rates and start together. Waiting to see whether they do costs the random graphs two points, and we pay that. Each evaluation now counts (consoles - 1)², towards a
+threshold of 8: two consoles get about 3 s to agree, and four diverge at once. The butterfly with a late console then keeps its coded shares in 6 of 6 seeds.
