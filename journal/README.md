@@ -78,7 +78,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## CPU and memory
 
 - [Where a router's CPU time goes](router-profile.md)
+- [Long bursts and shared wake-ups for a crowd](crowd-bursts.md)
 - [A saturated worker](saturation.md)
+- [A storm of handshakes](handshake-storm.md)
 - [Serving child routers from several threads](send-threads.md)
 - [Router speed](router-speed.md)
 - [The cost of contended consoles](contended-router-cost.md)

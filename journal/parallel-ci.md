@@ -78,7 +78,7 @@ Each appeared in one of three overlapped runs on the loaded machine, or in repet
 | `test_killed_commit_is_recovered_without_the_network` | The fetch could not even be killed for 120 s, while tasks waited for the disk 65% of the time. It calls `syncfs()`, which waits for every writer of the volume | The private volumes |
 | `test_published_content_survives_power_loss_at_the_acknowledgement`, `test_shards_merge_into_one_report` | A publish or a setup missed its fixed time in the same minutes, probably in `fsync()` | The same |
 | Two shard tests of `test_testbed_run.py` under TSan | Their fetches ran at a fraction of the link rate while two end-to-end suites overloaded the cores. A stalled emulator adds delay, which congestion control takes for a queue | One end-to-end suite at a time, and niceness -10 for testbed runs |
-| `test_faulty_client_is_isolated` with 64 sessions, under TSan, and once under ASan at a load of 440 | The sanitizer slows the router but not the faulty client, which then saturates both workers. Under TSan the other fetch took 15 s with 0.4.0 and 27 s with 0.5.0 (one run each, on 4 cores), and 0.5.0 failed 4 of 4 runs on 2 cores. Whether 0.5.0 is really slower is open | **Weaker under TSan:** 8 sessions, with which the fetch takes 4 to 7 s. The optimized and ASan builds keep 64 |
+| `test_faulty_client_is_isolated` with 64 sessions, under TSan, and once under ASan at a load of 440 | The sanitizer slows the router but not the faulty client, which then saturates both workers. Under TSan the other fetch took 15 s with 0.4.0 and 27 s with 0.5.0 (one run each, on 4 cores), and 0.5.0 failed 4 of 4 runs on 2 cores. [It was not slower](pit-overload.md#a-client-that-never-acknowledges), but both could starve | The router is fixed, and the test is unchanged |
 | `test_admin_endpoint_waits_for_a_free_descriptor` under UBSan | The test removed the free descriptors before a worker had started. UBSan's first check of a dynamic type opens a pipe, and reports an invalid object if that fails | The test waits for the workers |
 | `test_promises_hold_under_random_faults` | A race in the workload: a client saw a name whose list of sources was still empty | The list is stored with its first element |
 | `CancellationWhileTheAliasesArePublishedRemovesThem` | It depends on a window of 1 s, and ran at niceness 19 | Unit tests in real time run at niceness 0 |

@@ -68,3 +68,12 @@ honest 10 MB fetch beside the worst behavior, `request_at_maximum_rate`. Each ro
 
 The second change was expected to be enough, because the honest client saw "no response". The larger cause was memory:
 sessions that keep completing cache hits justified every pin by their rate.
+
+### A client that never acknowledges
+
+The test later failed under ThreadSanitizer again, and we suspected that 0.5.0 had become slower. It had not: beside `request_at_maximum_rate`, the fetch took 2.7, 3.1 and 10.0 s with 0.4.0,
+and 2.1, 3.7 and 15.6 s now, on 2 cores each. The single runs that we had compared were within that spread.
+
+With one core per test, the behavior that failed was `request_without_acknowledging`, in 2 of 2 runs. Half of the router's time went into Control packets. Each packet of the client
+reset the retransmission backoff, so each session got its 16 KiB again in every round trip. After 32 retransmissions that a client answers without acknowledging, it now gets two per second.
+The fetch then took 21 and 25 s in 2 of 2 runs. Resetting the backoff only on progress would have delayed the recovery from every outage by up to 1 s.
