@@ -65,6 +65,12 @@ class FaceTable::Implementation {
     });
   }
 
+  [[nodiscard]] TimePoint get_wake_time() const {
+    const TimePoint face_time = registry.get_wake_time(now, kMaxFacesPerPoll);
+    const TimePoint probe_time = tcp_endpoint.get_deadline();
+    return face_time - context.burst_scaler.get_slack() <= probe_time ? face_time : probe_time;
+  }
+
   [[nodiscard]] bool needs_prefetch() const { return registry.get_face_count() >= kMinPrefetchFaceCount; }
 
   void poll_client_face(Face& face, DatagramSink& sink) {
@@ -216,9 +222,7 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
     if (count_slices() >= kMaxSlicesPerPoll) break;
   }
   table.tcp_endpoint.finish_poll(sink);
-  const TimePoint deadline = is_blocked() ? kNoDeadline
-                                          : std::min(table.registry.get_wake_time(now, kMaxFacesPerPoll),
-                                                     table.tcp_endpoint.get_deadline());
+  const TimePoint deadline = is_blocked() ? kNoDeadline : table.get_wake_time();
   table.context.burst_scaler.record_poll(now, deadline, table.registry.get_face_count(), count_slices());
   return table.context.has_notified_listeners ? now : deadline;
 }
@@ -227,7 +231,10 @@ double FaceTable::get_irreducible_load() const {
   return implementation_->context.burst_scaler.get_irreducible_load();
 }
 
-Duration FaceTable::get_max_input_delay() const { return Pacer::kMaxSlack; }
+// Shared wake-ups are a little more than the slack apart. A shorter delay would add one between them.
+Duration FaceTable::get_max_input_delay() const {
+  return Pacer::kMaxSlack + (implementation_->context.burst_scaler.get_slack() / 2);
+}
 
 FaceId FaceTable::open_face(const NetworkPath& path, RedirectPolicy redirect_policy) {
   Face& face = implementation_->registry.add_face({.path = path, .is_outgoing = true});
