@@ -1,7 +1,7 @@
 # A storm of handshakes
 
 The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **Both are missed.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
-The busiest router of the main job gets about 3 new consoles per second, and 3,300 after a restart, which send sparse Hellos.
+The busiest router of a release gets a few new consoles per second. After a restart it gets up to 3,300 at once, but those send sparse Hellos.
 
 ## Profile
 

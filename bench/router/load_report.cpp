@@ -48,8 +48,8 @@ void add_console_figures(nlohmann::json& report, std::span<const ContentReader* 
   const double fair_bps = compute_fair_rate(capacities_bps, std::reduce(rates_bps.begin(), rates_bps.end()));
   if (fair_bps == 0 || rates_bps.empty()) return;
   std::vector<double> shares;
-  shares.reserve(readers.size());
-  for (size_t index = 0; index < readers.size(); ++index)
+  shares.reserve(rates_bps.size());
+  for (size_t index = 0; index < rates_bps.size(); ++index)
     shares.push_back(rates_bps[index] / std::min(capacities_bps[index], fair_bps));
   report["p1_fair_share"] = get_quantile(shares, 0.01);
   report["p50_fair_share"] = get_quantile(shares, 0.5);
