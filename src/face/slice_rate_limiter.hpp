@@ -28,7 +28,7 @@ class SliceRateLimiter {
   /// Returns how many slices the egress limit allows.
   size_t update_egress_share(TimePoint now, size_t queued_count);
 
-  FaceCounters* counters_;
+  FaceContext* context_;
   const FaceInfo* info_;
   std::optional<EgressShare> egress_share_;
   size_t omitted_bytes_per_slice_;  // A simulated slice can lack its payload.

@@ -3,6 +3,7 @@
 
 #include "face/face_registry.hpp"
 #include "face/paced_sender.hpp"
+#include "face/slice_rate_limiter.hpp"
 
 namespace rankcast {
 namespace {
@@ -40,6 +41,22 @@ TEST(PacedSenderTest, OnlyAReceiverThatStatesAMaximumBurstGetsTheSlackOfACrowd) 
                                .congestion_report = CongestionReport{.signature = kLossSignature},
                                .max_burst_packets = 40});
   EXPECT_EQ(sender.get_slack(), 0ms);
+}
+
+TEST(SliceRateLimiterTest, SlackOfACrowdKeepsTheRate) {
+  constexpr double kRatePps = 100'000;
+  FaceContext context(FaceTableOptions{});
+  TimePoint now{100s};
+  for (; now < TimePoint(101s); now += 1ms) context.burst_scaler.record_poll(now, now + 1ms, 100, 100);
+  const FaceInfo info;
+  SliceRateLimiter limiter(context, info);
+  size_t total_count = 0;
+  for (; now < TimePoint(102s); now = limiter.get_send_time() + context.burst_scaler.get_slack()) {
+    const size_t count = limiter.begin_burst(now, kRatePps, SIZE_MAX);
+    limiter.finish_burst(now, kRatePps, count, 1);
+    total_count += count;
+  }
+  EXPECT_NEAR(total_count, kRatePps, 0.01 * kRatePps);
 }
 
 TEST(FaceRegistryTest, WakesAtTheLastDeadlineWithinTheSlackOfEarlierFaces) {
