@@ -5,7 +5,7 @@ Measured on real processes on loopback. Unless stated, each figure is one run on
 ## The load generator
 
 The earlier one decoded and hashed everything, and scanned all consoles in each loop. The present one runs the real `FaceTable` ahead of the clock, and compares
-each slice with a pattern that fits the L2 cache. It serves 4 to 10 Gbit/s per core. It has no `Consumer`, so it cannot see a dependent combination, and declares no demand.
+each slice with a pattern that fits the L2 cache. It serves 4 to 10 Gbit/s per core. It has no `Consumer`, so it cannot see a dependent combination.
 Its first version let the TCP consoles bypass the port, where 3% of the consoles took 38% of the bytes.
 
 ## The busiest router of a release
@@ -26,6 +26,20 @@ One worker with 412 consoles, at 5.0 Gbit/s and 9.8 Gbit/s per core, which is 96
 
 Without the last row that is 1.4 times the roofline. Eight workers reach 7.0 per core on another, idle machine, where a saturated core gives 8.7.
 The goal of 8 for this load is missed there. Below a load of 50%, bursts do not grow, by design.
+
+## With ordered service, and beside nginx
+
+The generator's consoles now declare their demand, and its threads share one port. With a fixed part of the port per thread, a few served consoles would have loaded the parts unequally.
+Three runs on 32 idle Zen 3 cores, with the [long bursts of a crowd](crowd-bursts.md):
+
+| | Gbit/s | Per core or CPU |
+|---|---|---|
+| `release`, 8 workers; about 3,150 of 3,300 consoles wait | 38.7, 38.6, 39.2 | 10.1, 10.1, 11.3 |
+| An eighth of it over kernel links, interrupts included | 4.8, 5.2, 5.1 | 8.8, 10.2, 11.7 |
+| nginx with BBR on those links, saturated | 4.6, 4.2, 4.2 | 4.6, 4.2, 4.2 |
+
+The ratio is 1.9 to 2.8. It was 3.7 behind slow links, where TCP's segments are short. Ordering leaves 4% of the port unused, so the goal of 40 Gbit/s is missed by that much.
+Served consoles get only about 0.88 of the rates that they declare, which uses up the admitted excess of 15%.
 
 ## Why a release shows 1 to 4 Gbit/s per core
 
