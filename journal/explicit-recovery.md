@@ -61,6 +61,7 @@ The linearizability checker could see none of these faults. It models one name, 
 | The recovery deleted the only copies of a renamed content | Records went in the order of their names, 24 per request. The tombstone of the old name erased the files before the new name's record arrived | A record that replaces a stored manifest follows those that need its content. A reservation on the origins would have left an upload that only `purge` removes |
 | A channel returned to a version that the studio had rolled back | After a switch and a rollback, the router's record has the backup's target, like a repeated `--at-release`. The switch was signed again, and was due | Such a record keeps the switch only while the switch's target is under embargo |
 | A lost postponement ended an embargo | The backup's release time had passed, so the recovery released the version. The dry run did not list it, and recovering origins refuse a new time | A past release time is removed and listed as `overdue`. Future ones are listed |
+| A version returned without the data that it reuses | Only its own content had to exist. The channel then exited 3 on real processes, while all origins were ready | Each of its reported aliases needs its data too |
 | After all stores were emptied, a late router served the old target of a channel for good, and the command said that nothing was needed | The origins had started a new network at epoch 0 before the first report. Earlier, they would have stored that record | The command also starts an epoch on voting origins without any record, and a router with an orphaned record asks for the epoch every 2 s. Once the new network has a record, the command exits 7 and names the remedy |
 
 On real processes, six mixes of current and 0.4.0 routers and consoles went through a restore with deltas, an unpublished base, a waiting preload, a `channel wait` and a running fetch.
@@ -71,5 +72,6 @@ Every output was a published version, and every waiting command finished. A rest
 - An origin that returns alone no longer learns a withdrawal from a router, nor a record whose two copies are both unreadable. It still takes the key of a release.
 - A withdrawal that only an unreachable router has is lost. Before, it returned unless the name had changed.
 - A name that exists only in a store from the lost period returns with that store; see [the bug](bugs/records/later-backup-revives-lost-name.md).
+- The import trusts files that it has not verified; see [the bug](bugs/records/recovery-imports-partial-content.md).
 - A repeated `channel set --at-release` and a `channel set` to the current target leave the same record. Before the release, the recovery keeps the switch in both cases, and lists it.
 - The change adds more lines than it removes. The gain is one rule for ordering records.

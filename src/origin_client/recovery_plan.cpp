@@ -73,7 +73,21 @@ class RecoveryPlanner {
     if (manifest == nullptr || evidence.stored_records.find_manifest(record.get_reference())) return true;
     const Result<ContentReference> owner = parse_alias_owner(manifest->name);
     return evidence.held_content_ids.contains(manifest->content_id) &&
-           (!owner || get_chosen_records(owner->name).find_manifest(*owner));
+           (owner ? get_chosen_records(owner->name).find_manifest(*owner) != nullptr
+                  : !has_lost_alias(*manifest));
+  }
+
+  /// Returns whether no origin has some of the data that `version` reuses from its bases.
+  [[nodiscard]] bool has_lost_alias(const Manifest& version) const {
+    const std::string prefix = version.name + '/';
+    for (auto item = names_->lower_bound(prefix); item != names_->end() && item->first.starts_with(prefix);
+         ++item) {
+      const auto alias = item->second.reported_records.find_manifest({item->first});
+      if (alias && alias->is_alias() && parse_alias_owner(alias->name) == get_reference(version) &&
+          !item->second.held_content_ids.contains(alias->content_id))
+        return true;
+    }
+    return false;
   }
 
   Result<> import_record(const NameEvidence& evidence, const RecordPointer& record) {

@@ -337,6 +337,25 @@ TEST_F(RecoveryTest, OriginStartsNoEpochForAnUntrustedKeyOrBeforeItsRecordsAreSi
   EXPECT_EQ(get_voting_state(0), "recovering");
 }
 
+TEST(RecoveryPlanTest, VersionReturnsOnlyWithTheDataOfItsAliases) {
+  const Manifest version = sign_manifest({.name = kTestName, .size_bytes = 1}, kTestPrivateKey);
+  const Manifest alias =
+      sign_manifest({.name = fmt::format("{}/.rankcast/{}/0", kTestName, to_string(version.content_id)),
+                     .size_bytes = 2,
+                     .alias_generations = GenerationSet()},
+                    kTestPrivateKey);
+  for (const bool has_alias_data : {false, true}) {
+    RecoveryEvidence evidence;
+    for (const Manifest& manifest : {version, alias}) {
+      evidence.add_row({RecordSource::kRouter,
+                        sign_name_record(1, manifest, RecordStage::kCommitted, kTestPrivateKey), true,
+                        has_alias_data || !manifest.is_alias()});
+    }
+    const RecoveryPlan plan = plan_recovery(evidence, 1, 0, std::array{kTestPrivateKey}).value();
+    EXPECT_EQ(plan.imported_records.size(), has_alias_data ? 2 : 0);
+  }
+}
+
 // Release 0.4.0 has stored such records from routers.
 TEST_F(RecoveryTest, RollbackDeltaWithoutAnyContentIsNoBacklog) {
   const Manifest owner = *read_records(kTestName).find_manifest({kTestName});
