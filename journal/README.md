@@ -12,6 +12,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Ordering a crowd, and choosing routers
 
 - [Ordered service](ordered-service.md)
+- [Where ordered service lost time](order-losses.md)
 - [Overflow: using the ports of other regions](overflow.md)
 - [Choosing among the routers of a path](router-selection.md)
 - [One selector for routers and transports](endpoint-selector.md)

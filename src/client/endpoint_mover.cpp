@@ -54,6 +54,7 @@ bool EndpointMover::update_move(TimePoint now, double rate_limit_pps) {
   const Endpoint* candidate = table_->find_endpoint(EndpointState::kCandidate);
   if (candidate != nullptr) update_candidate(now, *candidate, rate_limit_pps);
   if (table_->find_endpoint(EndpointState::kCandidate) != nullptr) return true;
+  leave_remote_endpoints(now);
   close_waiting_endpoints(now);
   const std::list<Endpoint>& endpoints = table_->get_endpoints();
   const auto waiting = std::ranges::find_if(endpoints, std::bind_front(&EndpointMover::is_waiting, this));
@@ -114,6 +115,19 @@ void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, d
   if (!*is_better) return;
   table_->set_state(now, candidate, EndpointState::kActive);
   if (candidate.get_tier() <= source->get_tier()) table_->set_home(candidate);
+}
+
+// A remote router delivers over the same full link, so it only lets the console pass those that wait there.
+void EndpointMover::leave_remote_endpoints(TimePoint now) {
+  const std::list<Endpoint>& endpoints = table_->get_endpoints();
+  const auto home = std::ranges::find_if(endpoints, [this](const Endpoint& endpoint) {
+    return endpoint.is_open() && endpoint.get_tier() == Endpoint::Tier{} &&
+           endpoint.face.overload == Overload::kRefuted && (endpoint.has_delivered() || is_waiting(endpoint));
+  });
+  const auto is_remote = [](const Endpoint& endpoint) { return endpoint.is_open() && endpoint.is_remote; };
+  if (home == endpoints.end() || std::ranges::none_of(endpoints, is_remote)) return;
+  table_->set_state(now, *home, EndpointState::kActive);
+  table_->close_endpoints(now, is_remote);
 }
 
 bool EndpointMover::may_wait_at_all() const {

@@ -33,6 +33,9 @@ class EndpointMover {
   std::optional<bool> judge_candidate(TimePoint now, const Endpoint& source, const Endpoint& candidate);
   void update_candidate(TimePoint now, const Endpoint& candidate, double rate_limit_pps);
 
+  /// Closes them if a near router works, and has found that its port is not the bottleneck.
+  void leave_remote_endpoints(TimePoint now);
+
   /// Returns whether all open endpoints are listed and equally good. Such routers may make no offers, and
   /// their ports stay full if their consoles wait at two of them.
   [[nodiscard]] bool may_wait_at_all() const;

@@ -13,6 +13,9 @@ constexpr Duration kWaitingDemandInterval = 10s;
 /// A declaration is sent early if a rate has changed by more than a fifth, but at most this often.
 constexpr Duration kMinDemandInterval = 250ms;
 
+/// From a declaration until the next console receives Data: a sample of the router, and two round trips.
+constexpr Duration kSuccessorDelay = 250ms;
+
 // A full link holds a queue of at least 1.5 ms for most of the time. A waiting face takes one sample per
 // second.
 constexpr Duration kMaxIdleQueueDelay = 500us;
@@ -28,9 +31,16 @@ bool has_changed_significantly(const ServiceDemand& previous, const ServiceDeman
     return 5 * (high - low) > high;
   };
   return previous.fetch_id != demand.fetch_id || previous.is_path_idle != demand.is_path_idle ||
+         previous.main_link != demand.main_link ||
          (previous.remaining_bytes == 0) != (demand.remaining_bytes == 0) ||
          has_changed(&ServiceDemand::console_rate_bps) || has_changed(&ServiceDemand::face_rate_bps) ||
          has_changed(&ServiceDemand::free_rate_bps);
+}
+
+std::vector<const Endpoint*> list_connected_endpoints(const EndpointTable& table) {
+  return table.list_endpoints([&](const Endpoint& endpoint) {
+    return endpoint.is_open() && table.get_face(endpoint).state == FaceState::kUp;
+  });
 }
 
 }  // namespace
@@ -76,7 +86,7 @@ void ServiceClient::update_wait(TimePoint now, FaceId face_id, TimePoint progres
   const FaceInfo& face = *faces_->find_face(face_id);
   if (!declaration.is_waiting || face.latest_rtt == 0s || face.latest_rtt > face.min_rtt + kMaxIdleQueueDelay)
     declaration.queue_time = now;
-  declaration.is_path_idle |= now >= declaration.queue_time + kMinIdlePathTime;
+  if (declaration.is_waiting) declaration.is_path_idle = now >= declaration.queue_time + kMinIdlePathTime;
   const FaceService& service = face.service;
   std::optional<TimePoint>& end_time = declaration.wait_end_time;
   if (end_time && progress_time > (service.is_waiting() ? *end_time : now - kPathUpdateInterval))
@@ -96,27 +106,55 @@ void ServiceClient::update_faces(TimePoint now, std::span<const PathCapacity> pa
   for (const PathCapacity& path : paths) rate_pps += path.rate_pps;
   if (rate_pps == 0) return;
   const double scale = std::min(1.0, rate_limit_pps / rate_pps);
+  update_finish_time(now, paths);
   demand_.age = now - *start_time_;
   demand_.console_rate_bps = to_content_rate_bps(scale * rate_pps);
   for (const PathCapacity& path : paths) {
-    if (path.rate_pps > 0) declare_path(now, {path.table, scale * path.rate_pps}, demand_);
+    for (const Endpoint* endpoint : list_connected_endpoints(*path.table))
+      update_wait(now, endpoint->face_id, endpoint->progress_time);
+  }
+  const PathCapacity& main_path = *std::ranges::max_element(paths, {}, [](const PathCapacity& path) {
+    return list_connected_endpoints(*path.table).empty() ? 0 : path.rate_pps;
+  });
+  for (const PathCapacity& path : paths) {
+    if (path.rate_pps > 0) declare_path(now, {path.table, scale * path.rate_pps}, *main_path.table);
   }
 }
 
-void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand) {
-  const std::vector<const Endpoint*> endpoints = path.table->list_endpoints([&](const Endpoint& endpoint) {
-    return endpoint.is_open() && path.table->get_face(endpoint).state == FaceState::kUp;
-  });
-  double active_count = 0;
-  for (const Endpoint* endpoint : endpoints) {
-    update_wait(now, endpoint->face_id, endpoint->progress_time);
-    active_count += is_waiting(endpoint->face_id) ? 0 : 1;
+// The remainder falls by whole generations, so the estimate is exact when it has just changed.
+void ServiceClient::update_finish_time(TimePoint now, std::span<const PathCapacity> paths) {
+  if (std::exchange(timed_remaining_bytes_, demand_.remaining_bytes) == demand_.remaining_bytes) return;
+  double goodput_pps = 0;
+  for (const PathCapacity& path : paths) goodput_pps += path.table->get_goodput_pps();
+  const double duration_s = static_cast<double>(demand_.remaining_bytes) / kSliceBytes / (goodput_pps + 1);
+  finish_time_ = now + from_seconds(std::min(duration_s, to_seconds(kMaxServiceDuration)));
+}
+
+MainLinkState ServiceClient::get_main_link_state(const EndpointTable& main_table) const {
+  MainLinkState state = MainLinkState::kWaiting;
+  for (const Endpoint* endpoint : list_connected_endpoints(main_table)) {
+    if (endpoint->state != EndpointState::kActive || is_waiting(endpoint->face_id)) continue;
+    if (main_table.get_face(*endpoint).service.state == ServiceState::kServed || !endpoint->is_overloaded())
+      return MainLinkState::kServed;
+    state = MainLinkState::kUndecided;
   }
+  return state;
+}
+
+void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, const EndpointTable& main_table) {
+  const std::vector<const Endpoint*> endpoints = list_connected_endpoints(*path.table);
+  double active_count = 0;
+  for (const Endpoint* endpoint : endpoints) active_count += is_waiting(endpoint->face_id) ? 0 : 1;
+  ServiceDemand demand = demand_;
+  if (path.table != &main_table) demand.main_link = get_main_link_state(main_table);
   for (const Endpoint* endpoint : endpoints) {
     if (!path.table->get_face(*endpoint).remote_parameters.accepts_demand) continue;
     demand.face_rate_bps = to_content_rate_bps(path.rate_pps / static_cast<double>(endpoints.size()));
     demand.free_rate_bps =
         to_content_rate_bps(path.rate_pps / (active_count + (is_waiting(endpoint->face_id) ? 1 : 0)));
+    if (!is_waiting(endpoint->face_id) && now + kSuccessorDelay >= finish_time_ &&
+        now < finish_time_ + kPathIdleTime)
+      demand.free_rate_bps = 0;
     declare_face(now, endpoint->face_id, demand);
   }
 }

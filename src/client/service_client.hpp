@@ -40,13 +40,15 @@ class ServiceClient final : private FaceListener {
         wait_end_time;     ///< Twice the first wait that was announced since the last slice.
     TimePoint queue_time;  ///< The latest time at which the face has seen a queue, or has not waited.
     bool is_waiting = false;
-    bool is_path_idle = false;  ///< It stays set, because a served face builds a queue itself.
+    bool is_path_idle = false;  ///< Only a wait changes it, because a served face builds a queue itself.
   };
 
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void update_wait(TimePoint now, FaceId face_id, TimePoint progress_time);
-  void declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand);
+  void declare_path(TimePoint now, const PathCapacity& path, const EndpointTable& main_table);
+  [[nodiscard]] MainLinkState get_main_link_state(const EndpointTable& main_table) const;
+  void update_finish_time(TimePoint now, std::span<const PathCapacity> paths);
   void declare_face(TimePoint now, FaceId face_id, ServiceDemand demand);
 
   FaceTable* faces_;
@@ -57,6 +59,8 @@ class ServiceClient final : private FaceListener {
 
   /// The first Declaration::wait_end_time since the last slice on any face. A new session cannot extend it.
   std::optional<TimePoint> fetch_wait_end_time_;
+  uint64_t timed_remaining_bytes_ = 0;  ///< From which `finish_time_` was estimated.
+  TimePoint finish_time_ = kNoDeadline;
   std::map<FaceId, Declaration> declarations_;
 };
 

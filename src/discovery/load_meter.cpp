@@ -64,9 +64,13 @@ void LoadMeter::update_overload(TimePoint now) {
   overload_detector_.add_sample(now, port);
 }
 
-bool LoadMeter::add_move() {
+void LoadMeter::add_trial() {
   const std::scoped_lock lock(mutex_);
   overload_detector_.add_move();
+}
+
+bool LoadMeter::is_rate_held() const {
+  const std::scoped_lock lock(mutex_);
   return overload_detector_.is_rate_held();
 }
 

@@ -1,6 +1,7 @@
 #include "discovery/overflow_service.hpp"
 
 #include <climits>
+#include <cmath>
 #include <utility>
 
 #include "discovery/discovery_messages.hpp"
@@ -35,6 +36,9 @@ constexpr double kTrialsPerMove = 4;
 constexpr Duration kTrialRefillTime = 60s;
 constexpr Duration kTrialDuration = 3s;
 
+/// The few clients of a slowed port can all decline an offer by chance, so they get this many trials.
+constexpr double kMinRefillCount = 8;
+
 /// A group with room for one in this many routers keeps its clients.
 constexpr size_t kOfferGroupSize = 8;
 
@@ -64,7 +68,7 @@ void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
 
 void OverflowService::handle_face_down(TimePoint now, FaceId face_id) {
   const auto client = clients_.extract(face_id);
-  if (client && now < client.mapped().trial_end_time && router_->load_meter.add_move())
+  if (client && now < client.mapped().trial_end_time && router_->load_meter.is_rate_held())
     trial_budget_ += kTrialsPerMove;
 }
 
@@ -102,16 +106,26 @@ void OverflowService::update_trial_budget(Overload overload, double interval_s) 
     trial_budget_ = std::max(1.0, client_count / kTrialsPerMove);
     return;
   }
+  const double refill_count = std::max(client_count, kMinRefillCount);
   trial_budget_ =
-      std::min(client_count, trial_budget_ + (client_count * interval_s / to_seconds(kTrialRefillTime)));
+      std::min(client_count, trial_budget_ + (refill_count * interval_s / to_seconds(kTrialRefillTime)));
   const PortStatus port = router_->load_meter.get_port_status();
+  limited_count_ =
+      std::ranges::count_if(clients_, [this](const auto& entry) { return is_limited(entry.first); });
   excess_fraction_ = port.demand_bps > port.send_bps ? 1 - (port.send_bps / port.demand_bps) : 0;
+}
+
+bool OverflowService::is_limited(FaceId face_id) const {
+  return std::isfinite(faces_->find_face(face_id)->send_rate_limit_pps);
 }
 
 std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const PortLoad& load,
                                                           Overload overload, FaceId face_id, Client& client) {
   const DiscoveryOptions& options = router_->options;
-  const bool may_cause_trial = trial_budget_ >= excess_fraction_ && now >= client.trial_end_time;
+  // A client that is served without a limit seldom follows an offer, so the others get the trials first.
+  const double required_budget =
+      excess_fraction_ * static_cast<double>(is_limited(face_id) ? 1 : 1 + limited_count_);
+  const bool may_cause_trial = trial_budget_ >= required_budget && now >= client.trial_end_time;
   if (!options.has_settings() || (is_overloaded(overload) && !may_cause_trial)) return std::nullopt;
   const IpAddress& client_ip = faces_->find_face(face_id)->path.remote.ip;
   const std::vector<RouterSample> samples =
@@ -126,6 +140,7 @@ std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const P
   const std::optional<ReferredRouter> offer = select_offer(now, own, overload, samples, random_);
   if (!offer || !is_overloaded(overload)) return offer;
   trial_budget_ -= excess_fraction_;
+  router_->load_meter.add_trial();
   client.trial_end_time = now + kTrialDuration;
   return offer;
 }

@@ -30,6 +30,8 @@ class OverflowService final : private FaceListener {
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
+  /// Returns whether ordered service limits the face, because it waits or is the last admitted one.
+  [[nodiscard]] bool is_limited(FaceId face_id) const;
   void update_trial_budget(Overload overload, double interval_s);
 
   /// Also updates `client.is_remote`.
@@ -45,6 +47,7 @@ class OverflowService final : private FaceListener {
   TimePoint next_update_time_ = kNoDeadline;
   double trial_budget_ = 0;     ///< The trials that the offers of the overloaded router may still cause.
   double excess_fraction_ = 0;  ///< Of the demand. About that part of the clients follows an offer.
+  ptrdiff_t limited_count_ = 0;
   uint64_t offer_count_ = 0;
   uint64_t remote_bytes_ = 0;
 };

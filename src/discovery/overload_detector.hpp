@@ -12,7 +12,7 @@ class OverloadDetector {
   /// Call it several times per second.
   void add_sample(TimePoint now, const PortStatus& port);
 
-  /// Reports that a console has followed an offer.
+  /// Reports that a console tries another router.
   void add_move() { ++move_count_; }
 
   /// Returns whether the moves have not lowered the send rate so far.

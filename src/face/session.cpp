@@ -1,5 +1,7 @@
 #include "face/session.hpp"
 
+#include <climits>
+
 namespace rankcast {
 
 Session::Session(FaceContext& context, FaceId face_id, FaceInfo& info, const TransportFactory& make_transport)
@@ -41,8 +43,16 @@ bool Session::handle_message(TimePoint now, MessageChannel channel, ByteSpan mes
 
 void Session::handle_service_message(TimePoint now, ByteSpan message) {
   const std::optional<ServiceMessage> fields = parse_service_message(message);
-  if (const auto* status = fields ? std::get_if<ServiceStatus>(&*fields) : nullptr)
-    info_->service = {status->state, now + status->start_delay, now + status->finish_delay};
+  const auto* status = fields ? std::get_if<ServiceStatus>(&*fields) : nullptr;
+  if (status == nullptr) return;
+  if (const double rate_pps = static_cast<double>(status->start_rate_bps) / CHAR_BIT / kSliceBytes;
+      rate_pps > 0) {
+    const LinkEstimate link = transport_->get_link_estimate();
+    // Bursts pass a policer, so the declared rate of such a link is too high.
+    const bool is_increase = rate_pps > link.delivery_rate_pps;
+    if (is_increase ? !link.is_policed : info_->service.is_waiting()) transport_->resume_at_rate(rate_pps);
+  }
+  info_->service = {status->state, now + status->start_delay, now + status->finish_delay};
 }
 
 }  // namespace rankcast

@@ -59,6 +59,9 @@ class Transport {
   /// See FaceTable::set_coupled_rate().
   virtual void set_coupled_rate(double goodput_pps) = 0;
   virtual void set_background(bool is_background) = 0;
+
+  /// See CongestionController::resume_at_rate(). The kernel decides the rate at which TCP resumes.
+  virtual void resume_at_rate(double /*goodput_pps*/) {}
   virtual LinkEstimate get_link_estimate() = 0;
 
   /// Runs the timers that are due, and sends. It is called at get_deadline(), and after any other operation

@@ -26,12 +26,12 @@ class AdmissionController {
   [[nodiscard]] double get_capacity() const { return goodputs_.get_peak(); }
 
   /// Returns the sum of the link rates to admit. Requires is_port_full().
-  [[nodiscard]] double get_admitted_rate() const { return load_ * get_capacity(); }
+  [[nodiscard]] double get_admitted_rate() const;
 
  private:
   [[nodiscard]] double get_peak_decay() const;
   void update_equal_sharing(TimePoint now, const PortSample& sample);
-  void update_load();
+  void update_deficit();
   void check_attempt(TimePoint now, const PortSample& sample);
 
   // The goodput varies with the random loss of the served consoles, and the send rate with the drops at the
@@ -39,16 +39,12 @@ class AdmissionController {
   RateHistory goodputs_;
   RateHistory send_rates_;
 
-  double min_capacity_ = 0;      // During this attempt.
-  double load_ = 0;              // The admitted rate over the capacity.
-  double descent_ = 0;           // The relative decrease of `load_` per second, while the port is full.
-  double shortfall_ = 0;         // Of the utilization, beyond the tolerance.
-  double shortfall_time_s_ = 0;  // With a shortfall at a high load.
+  double min_capacity_ = 0;  // During this attempt.
+  double deficit_s_ = 0;     // The time of the port that this attempt has lost, beyond the tolerance.
   bool is_ordering_ = false;
-  bool is_confirmed_ = false;   // This attempt has kept the port full at a low load.
-  size_t congested_count_ = 0;  // Consecutive samples, like `confirming_count_`.
-  size_t confirming_count_ = 0;
-  double failure_count_ = 0;  // Attempts that have ended with a shortfall, less the successes.
+  bool is_confirmed_ = false;  // This attempt has kept the port full at a low load.
+  size_t sample_count_ = 0;    // Since the last attempt has ended or, during one, with a minor deficit.
+  double failure_count_ = 0;   // Attempts that have ended with a deficit, less the successes.
   TimePoint retry_time_ = TimePoint::min();
 };
 

@@ -43,7 +43,7 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
                                          double capacity) {
   for (auto& [fetch_id, console] : consoles_) {
     console.face_count = 0;
-    console.demand_rate = 0;
+    console.demand_rate = console.goodput = 0;
     console.mean_goodput *= 1 - kGoodputWeight;
   }
   undeclared_fetches_.clear();
@@ -74,11 +74,16 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
     demand = *report.demand;
   } else {
     demand.face_rate_bps += report.demand->face_rate_bps;
+    // A router that has a face on the main link decides for all its faces.
+    demand.main_link = std::min(demand.main_link, report.demand->main_link);
+    demand.is_path_idle |= report.demand->is_path_idle;
     demand.remaining_bytes = std::min(demand.remaining_bytes, report.demand->remaining_bytes);
   }
+  console.goodput += report.goodput;
   console.mean_goodput += kGoodputWeight * report.goodput;
   console.delivered_bytes += report.goodput * interval_s;
-  const double free_rate = to_byte_rate(report.demand->free_rate_bps);
+  const double free_rate =
+      to_byte_rate(std::min(report.demand->free_rate_bps, report.demand->console_rate_bps));
   console.demand_rate += report.is_backlogged ? free_rate : std::min(free_rate, report.goodput);
   console.fetch.max_rate = std::max({to_byte_rate(demand.console_rate_bps), console.mean_goodput, 1.0});
   console.fetch.weight =
@@ -86,11 +91,16 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
                  kMinWeight, 1.0);
 }
 
-PortSample ConsoleTable::add_demands(double capacity) {
+std::vector<Console*> ConsoleTable::list_connected_consoles() {
   std::vector<Console*> consoles;
   for (auto& [fetch_id, console] : consoles_) {
     if (console.face_count > 0) consoles.push_back(&console);
   }
+  return consoles;
+}
+
+PortSample ConsoleTable::add_demands(double capacity) {
+  std::vector<Console*> consoles = list_connected_consoles();
   if (consoles.empty()) return totals_;
   const double max_bytes = compute_outlier_limit(consoles, &Console::get_remaining_bytes);
   const double max_rate = std::min(capacity, compute_outlier_limit(consoles, &Console::demand_rate));

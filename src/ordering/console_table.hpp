@@ -24,7 +24,8 @@ struct Console {
   // ConsoleTable sets these.
   ServiceDemand demand;  ///< `face_rate_bps` is the sum over the faces.
   size_t face_count = 0;
-  double demand_rate = 0;   ///< What it takes of the port if it is served.
+  double demand_rate = 0;  ///< What it takes of the port if it is served.
+  double goodput = 0;
   double mean_goodput = 0;  ///< Over about one probe period.
   double delivered_bytes = 0;
 
@@ -36,6 +37,7 @@ struct Console {
 
   // admit_consoles() sets these.
   bool is_urgent = false;
+  double rate_fraction = 1;  ///< Of its demand, if it is served. Only the last admitted console gets less.
   TimePoint admission_time;
   ServiceStatus status;
 
@@ -51,6 +53,9 @@ class ConsoleTable {
 
   /// By ServiceDemand::fetch_id.
   std::map<uint64_t, Console>& get_consoles() { return consoles_; }
+
+  /// Returns the consoles that have faces.
+  std::vector<Console*> list_connected_consoles();
 
   /// Returns nullptr if the face gets an equal share, because it declares nothing or has exceeded its size.
   [[nodiscard]] const Console* find_console(const FaceReport& report) const;

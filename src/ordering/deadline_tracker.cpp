@@ -8,8 +8,8 @@ namespace {
 /// Equal shares differ by less than this factor, except in the first seconds of a face.
 constexpr double kShareTolerance = 1.25;
 
-/// A console with more shares than this never waits.
-constexpr double kMaxShareRatio = 2;
+/// The model's speed corrects a backlog that is down to this fraction of the real one, or up to the inverse.
+constexpr double kMinBacklogRatio = 0.8;
 
 /// A console that has left stays in the model for its lead. Otherwise each finish would advance all
 /// deadlines.
@@ -18,6 +18,31 @@ void retain_lead(Console& console) {
                                            console.delivered_bytes / console.fetch.weight);
   console.status = {};
   console.is_urgent = false;
+}
+
+/// What equal sharing would have given a console, beyond what it has received.
+double get_debt_bytes(const Console& console) {
+  return console.face_count > 0 ? std::max(0.0, console.get_remaining_bytes() - console.fetch.remaining_bytes)
+                                : 0;
+}
+
+/// Returns the multiple of the capacity at which the model ends when the port does. Otherwise idle time would
+/// make all deadlines unattainable. After a restart or the failure of another router, the consoles have debts
+/// that no lead at this router offsets, so it first cancels an equal fraction of each debt.
+double reconcile_backlogs(ConsoleTable& table) {
+  double model_bytes = 1;
+  double real_bytes = 1;
+  double debt_bytes = 1;
+  for (const auto& [fetch_id, console] : table.get_consoles()) {
+    model_bytes += console.fetch.weight * console.fetch.remaining_bytes;
+    if (console.face_count > 0) real_bytes += console.fetch.weight * console.get_remaining_bytes();
+    debt_bytes += console.fetch.weight * get_debt_bytes(console);
+  }
+  if (const double missing_bytes = (kMinBacklogRatio * real_bytes) - model_bytes; missing_bytes > 0) {
+    for (auto& [fetch_id, console] : table.get_consoles())
+      console.fetch.remaining_bytes += missing_bytes / debt_bytes * get_debt_bytes(console);
+  }
+  return std::clamp(model_bytes / real_bytes, kMinBacklogRatio, 1 / kMinBacklogRatio);
 }
 
 }  // namespace
@@ -42,10 +67,10 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
   fetches.reserve(table.get_undeclared_fetches().size() + table.get_consoles().size());
   for (VirtualFetch& fetch : table.get_undeclared_fetches()) fetches.push_back(&fetch);
   for (auto& [fetch_id, console] : table.get_consoles()) fetches.push_back(&console.fetch);
-  EqualShareModel model(std::move(fetches), capacity);
-  fair_rate_ = model.compute_fair_rate();
+  fair_rate_ = EqualShareModel(fetches, capacity).compute_fair_rate();
   const double now_s = to_seconds(now.time_since_epoch());
-  add_to_model(now_s, new_consoles, table.get_consoles().size());
+  for (Console* console : new_consoles) add_to_model(now_s, *console);
+  EqualShareModel model(std::move(fetches), capacity * reconcile_backlogs(table));
   model.advance_time(interval_s);
   if (now < projection_time_ + kProbePeriod) return;
   projection_time_ = now;
@@ -59,37 +84,22 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
 }
 
 // The order follows the start of the fetch, so neither a slow handshake nor a change of router costs a turn.
-void DeadlineTracker::add_to_model(double now_s, std::span<Console* const> consoles,
-                                   size_t total_count) const {
-  const auto get_rate = [this](const Console* console) {
-    return std::min(fair_rate_, console->fetch.max_rate);
-  };
-  const auto get_debt_bytes = [&](const Console* console) {
-    const double credit_bytes = to_seconds(console->demand.age) * get_rate(console);
-    return console->fetch.remaining_bytes -
-           std::clamp(static_cast<double>(console->demand.total_bytes) - credit_bytes, 0.0,
-                      console->fetch.remaining_bytes);
-  };
-  // A new model, as after a restart, lacks the finished consoles whose leads have caused the debts. Only the
-  // differences between the debts can be repaid.
-  double debt_sum_bytes = 0;
-  double remainder_sum_bytes = 1;
-  for (const Console* console : consoles) {
-    debt_sum_bytes += console->fetch.weight * get_debt_bytes(console);
-    remainder_sum_bytes += console->fetch.weight * (console->fetch.remaining_bytes - get_debt_bytes(console));
-  }
-  const double scale = consoles.size() == total_count ? 1 + (debt_sum_bytes / remainder_sum_bytes) : 1;
-  for (Console* console : consoles) {
-    console->fetch.remaining_bytes = scale * (console->fetch.remaining_bytes - get_debt_bytes(console));
-    console->deadline_s = now_s + (console->fetch.remaining_bytes / get_rate(console));
-  }
+void DeadlineTracker::add_to_model(double now_s, Console& console) const {
+  const double rate = std::min(fair_rate_, console.fetch.max_rate);
+  const double credit_bytes = to_seconds(console.demand.age) * rate;
+  console.fetch.remaining_bytes = std::clamp(static_cast<double>(console.demand.total_bytes) - credit_bytes,
+                                             0.0, console.fetch.remaining_bytes);
+  console.deadline_s = now_s + (console.fetch.remaining_bytes / rate);
 }
 
 void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) const {
   for (auto& [fetch_id, console] : table.get_consoles()) {
-    const double duration_s = kShareTolerance * console.get_remaining_bytes() / (console.mean_goodput + 1);
-    console.max_deadline_s = to_seconds(now.time_since_epoch()) +
-                             (console.mean_goodput > kMaxShareRatio * fair_rate_ ? 0 : duration_s);
+    console.max_deadline_s = INFINITY;
+    if (console.mean_goodput <= kShareTolerance * fair_rate_) continue;
+    // A console that is below its own rate may only be yielding to consoles that have just arrived.
+    const bool fills_link = kShareTolerance * console.mean_goodput > console.fetch.max_rate;
+    const double duration_s = kShareTolerance * console.get_remaining_bytes() / console.mean_goodput;
+    console.max_deadline_s = to_seconds(now.time_since_epoch()) + (fills_link ? 0 : duration_s);
     console.deadline_s = std::min(console.deadline_s, console.max_deadline_s);
   }
 }

@@ -22,7 +22,7 @@ class DeadlineTracker {
   [[nodiscard]] double get_fair_rate() const { return fair_rate_; }
 
  private:
-  void add_to_model(double now_s, std::span<Console* const> consoles, size_t total_count) const;
+  void add_to_model(double now_s, Console& console) const;
 
   double fair_rate_ = INFINITY;
   TimePoint projection_time_;

@@ -39,11 +39,24 @@ PortStatus PortScheduler::get_status() const {
 }
 
 FaceGrant PortScheduler::get_grant(const FaceReport& report) const {
-  if (!status_.is_full || policy_ == ServicePolicy::kEqual) return {};
-  const double limit = status_.waiting_count > 0 ? deadlines_.get_fair_rate() : INFINITY;
-  const Console* console = table_.find_console(report);
-  if (console == nullptr) return {.rate_limit = limit};
-  return {console->status, console->status.state == ServiceState::kServed ? INFINITY : limit};
+  if (policy_ == ServicePolicy::kEqual) return {};
+  FaceGrant grant;
+  const Console* console = status_.is_full ? table_.find_console(report) : nullptr;
+  if (console != nullptr) grant.status = console->status;
+  // The limit outlasts the waits, because the last consoles have yet to make up for theirs.
+  if (status_.is_full && grant.status.state != ServiceState::kServed)
+    grant.rate_limit = deadlines_.get_fair_rate();
+  if (!report.demand) return grant;
+  const ServiceDemand& demand = *report.demand;
+  const double free_rate = static_cast<double>(demand.free_rate_bps) / CHAR_BIT;
+  if (grant.status.state == ServiceState::kServed && console->rate_fraction < 1 && free_rate > 0)
+    grant.rate_limit = console->rate_fraction * std::min(free_rate, admission_.get_capacity());
+  const double face_fraction =
+      static_cast<double>(demand.face_rate_bps + 1) / static_cast<double>(demand.console_rate_bps + 1);
+  const double share = status_.is_full ? served_share_ : face_fraction * deadlines_.get_fair_rate();
+  grant.status.start_rate_bps = static_cast<uint64_t>(
+      CHAR_BIT * std::min({free_rate, share, grant.rate_limit, admission_.get_capacity()}));
+  return grant;
 }
 
 // The last worker of a round updates the schedule, so no other one waits for the mutex.
@@ -79,10 +92,9 @@ void PortScheduler::update_schedule(TimePoint now) {
 
 void PortScheduler::order_consoles(TimePoint now) {
   status_.fair_rate_bps = std::min(status_.rate_bps, CHAR_BIT * deadlines_.get_fair_rate());
-  double admitted_rate = policy_ == ServicePolicy::kEqual ? INFINITY : admission_.get_admitted_rate();
-  for (const VirtualFetch& fetch : table_.get_undeclared_fetches())
-    admitted_rate -= std::min(fetch.max_rate, deadlines_.get_fair_rate());
-  admit_consoles(now, {admission_.get_capacity(), admitted_rate}, table_);
+  const double admitted_rate = policy_ == ServicePolicy::kEqual ? INFINITY : admission_.get_admitted_rate();
+  served_share_ =
+      admit_consoles(now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate()}, table_);
   for (const auto& [fetch_id, console] : table_.get_consoles()) {
     status_.served_count += console.status.state == ServiceState::kServed ? 1 : 0;
     status_.waiting_count += console.status.state == ServiceState::kWaiting ? 1 : 0;

@@ -8,7 +8,14 @@
 
 namespace rankcast {
 
-enum class ServicePolicy : uint8_t { kOrdered, kEqual };
+enum class ServicePolicy : uint8_t {
+  kOrdered,
+
+  /// `--service equal`: no console waits. The last consoles then finish a few percent earlier, and behind
+  /// full aggregation links up to a tenth. It is off because the mean fetch of a crowd takes 1.4 to 1.6 times
+  /// as long. Use it as a baseline, or if only the end of a release matters. See journal/ordered-service.md.
+  kEqual,
+};
 
 struct FaceGrant {
   ServiceStatus status;
@@ -41,6 +48,7 @@ class PortScheduler {
   ConsoleTable table_;
   AdmissionController admission_;
   DeadlineTracker deadlines_;
+  double served_share_ = INFINITY;  // The result of admit_consoles().
   TimePoint update_time_;
   TimePoint model_end_time_ = TimePoint::min();
   PortStatus status_;

@@ -29,6 +29,12 @@ class RateHistory {
                      std::lerp(peak_, get_mean(), decay));
   }
 
+  /// Forgets the peak and all samples but the latest `count`.
+  void discard_samples(size_t count) {
+    peak_ = get_mean(count);
+    rates_.fill(peak_);
+  }
+
   /// Returns the mean of `count` samples, without the latest `skipped_count`.
   [[nodiscard]] double get_mean(size_t count = kSamplesPerPeriod, size_t skipped_count = 0) const {
     const auto rates = std::span(rates_).subspan(skipped_count, count);
@@ -37,14 +43,9 @@ class RateHistory {
 
   /// Returns the highest mean that has lasted for two periods.
   [[nodiscard]] double get_peak() const { return peak_; }
-  [[nodiscard]] double get_mean_utilization() const { return std::min(1.0, get_mean() / peak_); }
 
-  /// Returns the utilization between the dips that follow each change of the served consoles.
-  [[nodiscard]] double get_recovered_utilization() const {
-    double rate = 0;
-    for (size_t index = 0; index + 2 <= kSamplesPerPeriod; ++index) rate = std::max(rate, get_mean(2, index));
-    return std::min(1.0, rate / peak_);
-  }
+  /// Returns the latest sample over the peak.
+  [[nodiscard]] double get_utilization() const { return rates_.front() / peak_; }
 
  private:
   std::array<double, 2 * kSamplesPerPeriod> rates_{};  // The latest is first.

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kEstimateInterval = 5s;
 constexpr Duration kEstimateTolerance = 1s;
 
+/// A console's congestion controller takes a smaller increase of its share without a dip.
+constexpr double kMinRateStep = 1.2;
+
 /// The queue of a face that the port limits is never empty. Behind a slow uplink, it empties after each
 /// generation.
 constexpr double kMinBacklogFraction = 0.8;
@@ -127,13 +130,23 @@ void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, co
                             static_cast<double>(client.counts.sent_slice_count + 1);
   faces_->set_send_rate_limit(face_id,
                               grant.rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
-  const ServiceStatus& status = grant.status;
+  update_status(now, face_id, client, grant.status);
+}
+
+void ServiceAgent::update_status(TimePoint now, FaceId face_id, Client& client, ServiceStatus status) {
   const Duration elapsed_time = now - client.status_time;
   const Duration error = std::chrono::abs(client.status.finish_delay - elapsed_time - status.finish_delay);
   const bool has_new_estimate = status.state != ServiceState::kUnordered &&
                                 elapsed_time >= kEstimateInterval &&
                                 error > kEstimateTolerance + (status.finish_delay / 10);
-  if (status.state == client.status.state && !has_new_estimate) return;
+  const uint64_t served_rate_bps = status.state == ServiceState::kServed ? status.start_rate_bps : 0;
+  const bool has_higher_rate =
+      static_cast<double>(served_rate_bps) > kMinRateStep * static_cast<double>(client.served_rate_bps);
+  if (has_higher_rate || served_rate_bps < client.served_rate_bps) client.served_rate_bps = served_rate_bps;
+  if (status.state == client.status.state && !has_new_estimate && !has_higher_rate) return;
+  const bool ends_wait =
+      client.status.state == ServiceState::kWaiting && status.state != ServiceState::kWaiting;
+  if (!ends_wait && !has_higher_rate) status.start_rate_bps = 0;
   client.status = status;
   client.status_time = now;
   faces_->send_message(face_id, MessageChannel::kService, encode_service_message(status));

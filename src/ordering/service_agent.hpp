@@ -25,7 +25,8 @@ class ServiceAgent final : private FaceListener {
     double backlog_fraction = 1;          ///< Of the recent reports.
     ServiceStatus status;                 ///< As last sent.
     TimePoint status_time;
-    size_t idle_count = 0;  ///< Consecutive reports without a demand and without Data.
+    uint64_t served_rate_bps = 0;  ///< The lowest share since the last start rate. 0 unless it is served.
+    size_t idle_count = 0;         ///< Consecutive reports without a demand and without Data.
   };
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
@@ -36,6 +37,9 @@ class ServiceAgent final : private FaceListener {
   void update_idle_faces();
   FaceReport make_report(TimePoint now, FaceId face_id, Client& client) const;
   void apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant);
+
+  /// Sends `status` if it differs enough from the previous one.
+  void update_status(TimePoint now, FaceId face_id, Client& client, ServiceStatus status);
 
   FaceTable* faces_;
   PortScheduler* scheduler_;

@@ -8,45 +8,95 @@ namespace {
 /// The time in which an admitted console reaches its rate.
 constexpr double kRampSeconds = 0.5;
 
-/// A shorter wait does not repay the ramp after it.
+/// A shorter wait does not repay its messages and its restart.
 constexpr double kMinWaitSeconds = 2;
 
 // Fractions of the time until the deadline. Without them, errors of the estimates would swap consoles.
 constexpr double kUrgencyHysteresis = 0.05;
-constexpr double kServedHorizonFactor = 0.8;
+constexpr double kStartedHorizonFactor = 0.6;
 
-/// A console that sees no queue on its path may use capacity that the served ones cannot, so it is admitted
-/// in addition. A policer builds no queue either, so their demand is limited to this fraction of the
-/// capacity.
+/// The last admitted console gets at least this fraction of its demand, so that its requests do not stall.
+constexpr double kMinRateFraction = 0.2;
+
+/// Consoles with idle paths may share one link, so at most this fraction of the capacity starts at a time.
 constexpr double kIdlePathFraction = 0.25;
 
 // A served console that stays far below the others has another limit than the port, whatever it declares.
 constexpr Duration kSettlingTime = 2500ms;
 constexpr double kMaxLevelRatio = 2;
 
+/// In the order of service.
+enum class Precedence : uint8_t {
+  kUrgent,    ///< It has no laxity, so it is served even above the load.
+  kStarted,   ///< This router serves it, or another one serves its main link.
+  kIdlePath,  ///< It may use capacity that the served consoles cannot, so it is served in addition.
+  kOrdinary,
+  kDeferred,  ///< Its main link waits at another router.
+};
+
 struct Turn {
   Console* console = nullptr;
   double service_time_s = 0;
   double laxity_s = 0;  ///< How long it can wait and still meet its deadline.
-  double horizon_s = 0;
+  Precedence precedence = Precedence::kOrdinary;
+  double sort_key_s = 0;
 
-  [[nodiscard]] auto get_order() const { return std::pair(!console->is_urgent, horizon_s); }
+  [[nodiscard]] auto get_order() const { return std::pair(precedence, sort_key_s); }
 };
 
-Turn make_turn(double now_s, double capacity, Console& console) {
+bool is_served(const Console& console) { return console.status.state == ServiceState::kServed; }
+
+bool has_started(const Console& console) {
+  return is_served(console) || console.demand.main_link == MainLinkState::kServed;
+}
+
+Precedence select_precedence(const Console& console, bool are_idle_paths_rare) {
+  if (are_idle_paths_rare && console.demand.is_path_idle && !console.is_urgent) return Precedence::kIdlePath;
+  if (console.demand.main_link == MainLinkState::kWaiting) return Precedence::kDeferred;
+  if (console.is_urgent) return Precedence::kUrgent;
+  return has_started(console) ? Precedence::kStarted : Precedence::kOrdinary;
+}
+
+Turn make_turn(double now_s, double capacity, bool are_idle_paths_rare, Console& console) {
   const double service_time_s =
       console.get_remaining_bytes() / std::min(console.fetch.max_rate, capacity / console.fetch.weight);
   const double horizon_s = console.deadline_s - now_s;
   const double laxity_s = horizon_s - service_time_s - kRampSeconds;
   console.is_urgent =
       laxity_s <= (console.is_urgent ? kMinWaitSeconds + (kUrgencyHysteresis * horizon_s) : 0);
-  const bool is_served = console.status.state == ServiceState::kServed;
-  return {&console, service_time_s, laxity_s, horizon_s * (is_served ? kServedHorizonFactor : 1)};
+  // The bytes of an unfinished fetch are of no use, so progress moves a console forward at all its routers.
+  const double remaining_fraction =
+      std::min(1.0, console.get_remaining_bytes() / static_cast<double>(console.demand.total_bytes + 1));
+  return {&console, service_time_s, laxity_s, select_precedence(console, are_idle_paths_rare),
+          remaining_fraction * horizon_s * (has_started(console) ? kStartedHorizonFactor : 1)};
+}
+
+std::vector<Turn> list_turns(TimePoint now, double capacity, ConsoleTable& table) {
+  std::vector<Console*> consoles = table.list_connected_consoles();
+  // A policer, or a router's CPU, builds no queue. All paths are then idle, which shows nothing.
+  const bool are_idle_paths_rare =
+      2 * std::ranges::count_if(consoles,
+                                [](const Console* console) { return console->demand.is_path_idle; }) <=
+      std::ssize(consoles);
+  std::vector<Turn> turns;
+  double first_key_s = INFINITY;
+  for (Console* console : consoles) {
+    const Turn& turn = turns.emplace_back(
+        make_turn(to_seconds(now.time_since_epoch()), capacity, are_idle_paths_rare, *console));
+    if (turn.precedence == Precedence::kOrdinary) first_key_s = std::min(first_key_s, turn.sort_key_s);
+  }
+  // A much earlier deadline, such as that of a small fetch, preempts a console that has laxity.
+  for (Turn& turn : turns) {
+    if (turn.precedence == Precedence::kStarted && turn.sort_key_s > first_key_s)
+      turn.precedence = Precedence::kOrdinary;
+  }
+  std::ranges::stable_sort(turns, {}, &Turn::get_order);
+  return turns;
 }
 
 /// Returns the mean goodput of the consoles, weighted by goodput. It is near that of the ones that the port
 /// limits.
-double compute_served_level(std::span<const Turn> turns) {
+double compute_typical_goodput(std::span<const Turn> turns) {
   double sum = 1;
   double square_sum = 0;
   for (const Turn& turn : turns) {
@@ -56,9 +106,14 @@ double compute_served_level(std::span<const Turn> turns) {
   return square_sum / sum;
 }
 
-double estimate_demand_rate(TimePoint now, const Console& console, double served_level) {
+bool has_settled(TimePoint now, const Console& console) {
+  return is_served(console) && now >= console.admission_time + kSettlingTime;
+}
+
+double estimate_demand_rate(TimePoint now, const Console& console, double typical_goodput) {
   const double max_rate = kMaxLevelRatio * console.mean_goodput;
-  const bool has_other_limit = now >= console.admission_time + kSettlingTime && max_rate < served_level;
+  const bool has_other_limit =
+      has_settled(now, console) && console.rate_fraction == 1 && max_rate < typical_goodput;
   return has_other_limit ? std::min(console.demand_rate, max_rate) : console.demand_rate;
 }
 
@@ -66,40 +121,66 @@ Duration to_service_duration(double duration_s) {
   return from_seconds(std::min(duration_s, to_seconds(kMaxServiceDuration)));
 }
 
-}  // namespace
-
-void admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& table) {
-  std::vector<Turn> turns;
-  for (auto& [fetch_id, console] : table.get_consoles()) {
-    if (console.face_count > 0)
-      turns.push_back(make_turn(to_seconds(now.time_since_epoch()), limits.capacity, console));
-  }
-  std::ranges::stable_sort(turns, {}, &Turn::get_order);
-  const double served_level = compute_served_level(turns);
-  double free_rate = limits.admitted_rate;
-  double idle_path_rate = kIdlePathFraction * limits.capacity;
-  double served_bytes = 0;
+/// Sets the status of the consoles that are not admitted. `served_bytes` is the backlog of the others.
+void announce_waits(std::span<const Turn> turns, double served_bytes, double capacity) {
   double waiting_bytes = 0;
   for (const Turn& turn : turns) {
-    Console& console = *turn.console;
-    const double port_bytes = console.fetch.weight * console.get_remaining_bytes();
-    double& budget = console.demand.is_path_idle && idle_path_rate > 0 ? idle_path_rate : free_rate;
-    if (console.is_urgent || budget > 0) {
-      if (console.status.state != ServiceState::kServed) console.admission_time = now;
-      // Its successor starts while it finishes.
-      if (turn.service_time_s > kRampSeconds) budget -= estimate_demand_rate(now, console, served_level);
-      served_bytes += port_bytes;
-      console.status = {ServiceState::kServed, {}, to_service_duration(turn.service_time_s)};
-      continue;
-    }
+    const double port_bytes = turn.console->fetch.weight * turn.console->get_remaining_bytes();
     // When its turn comes, the served consoles still lack about half of their bytes.
     const double queue_time_s =
-        (waiting_bytes + std::min(waiting_bytes, served_bytes / 2) + port_bytes) / limits.capacity;
+        (waiting_bytes + std::min(waiting_bytes, served_bytes / 2) + port_bytes) / capacity;
     const double start_delay_s = std::max(kMinWaitSeconds, std::min(queue_time_s, turn.laxity_s));
     waiting_bytes += port_bytes;
-    console.status = {ServiceState::kWaiting, to_service_duration(start_delay_s),
-                      to_service_duration(start_delay_s + turn.service_time_s)};
+    turn.console->status = {ServiceState::kWaiting, to_service_duration(start_delay_s),
+                            to_service_duration(start_delay_s + turn.service_time_s)};
   }
+}
+
+double compute_share(std::vector<VirtualFetch>& fetches, double capacity, double min_share) {
+  if (capacity <= min_share) return min_share;
+  std::vector<VirtualFetch*> pointers;
+  pointers.reserve(fetches.size());
+  for (VirtualFetch& fetch : fetches) pointers.push_back(&fetch);
+  return std::clamp(EqualShareModel(std::move(pointers), capacity).compute_fair_rate(), min_share, capacity);
+}
+
+}  // namespace
+
+double admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& table) {
+  const std::vector<Turn> turns = list_turns(now, limits.capacity, table);
+  const double typical_goodput = compute_typical_goodput(turns);
+  double unserved_rate = 0;
+  for (const VirtualFetch& fetch : table.get_undeclared_fetches())
+    unserved_rate += std::min(fetch.max_rate, limits.fair_rate);
+  double free_rate = limits.admitted_rate - unserved_rate;
+  double idle_path_rate = kIdlePathFraction * limits.capacity;
+  double served_bytes = 0;
+  std::vector<VirtualFetch> served_fetches;
+  std::vector<Turn> waiting_turns;
+  for (const Turn& turn : turns) {
+    Console& console = *turn.console;
+    const double demand_rate = estimate_demand_rate(now, console, typical_goodput);
+    const bool is_idle_path = turn.precedence == Precedence::kIdlePath;
+    // A console that is about to finish declares no demand, so that its successor starts in time.
+    const bool is_additional = turn.precedence == Precedence::kUrgent ||
+                               (is_served(console) && (is_idle_path || demand_rate == 0)) ||
+                               (is_idle_path && idle_path_rate > 0);
+    if (!is_additional && free_rate <= 0) {
+      waiting_turns.push_back(turn);
+      unserved_rate += std::min(console.goodput, limits.fair_rate);  // Its last requests are still answered.
+      continue;
+    }
+    if (is_idle_path && !has_settled(now, console)) idle_path_rate -= demand_rate;
+    if (!is_served(console)) console.admission_time = now;
+    console.rate_fraction =
+        is_additional || demand_rate <= free_rate ? 1 : std::max(kMinRateFraction, free_rate / demand_rate);
+    console.status = {ServiceState::kServed, {}, to_service_duration(turn.service_time_s)};
+    free_rate -= demand_rate;
+    served_bytes += console.fetch.weight * console.get_remaining_bytes();
+    served_fetches.push_back({1 + (console.rate_fraction * demand_rate), 1, INFINITY});
+  }
+  announce_waits(waiting_turns, served_bytes, limits.capacity);
+  return compute_share(served_fetches, limits.capacity - unserved_rate, limits.fair_rate);
 }
 
 }  // namespace rankcast

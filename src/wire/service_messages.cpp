@@ -25,24 +25,32 @@ void write_service_fields(ByteWriter& writer, const ServiceDemand& demand) {
                                   demand.face_rate_bps, demand.free_rate_bps})
     writer.write_varint(quantity);
   write_flag(writer, demand.is_path_idle);
+  writer.write_integer(static_cast<uint8_t>(demand.main_link));
 }
 
 void write_service_fields(ByteWriter& writer, const ServiceStatus& status) {
   writer.write_integer(static_cast<uint8_t>(status.state));
   write_service_duration(writer, status.start_delay);
   write_service_duration(writer, status.finish_delay);
+  writer.write_varint(status.start_rate_bps);
 }
 
 std::optional<ServiceMessage> read_service_fields(uint64_t type, ByteReader& reader) {
   if (type == ServiceMessage(ServiceDemand{}).index()) {
-    return ServiceDemand{reader.read_integer<uint64_t>(), read_service_duration(reader),
-                         read_service_quantity(reader),   read_service_quantity(reader),
-                         read_service_quantity(reader),   read_service_quantity(reader),
-                         read_service_quantity(reader),   read_flag(reader)};
+    return ServiceDemand{reader.read_integer<uint64_t>(),
+                         read_service_duration(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_flag(reader),
+                         read_extensible_enum(reader, MainLinkState::kWaiting, MainLinkState::kUndecided)};
   }
   if (type != ServiceMessage(ServiceStatus{}).index()) return std::nullopt;
   return ServiceStatus{read_extensible_enum(reader, ServiceState::kWaiting, ServiceState::kUnordered),
-                       read_service_duration(reader), read_service_duration(reader)};
+                       read_service_duration(reader), read_service_duration(reader),
+                       read_service_quantity(reader)};
 }
 
 }  // namespace

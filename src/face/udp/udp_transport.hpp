@@ -39,6 +39,9 @@ class UdpTransport final : public Transport {
   void set_background(bool is_background) override {
     get_receiver().get_controller().set_background(is_background);
   }
+  void resume_at_rate(double goodput_pps) override {
+    get_receiver().get_controller().resume_at_rate(goodput_pps);
+  }
   LinkEstimate get_link_estimate() override { return get_receiver().get_link_estimate(); }
   void poll(TimePoint now, DatagramSink& sink) override;
   [[nodiscard]] TimePoint get_deadline() const override;

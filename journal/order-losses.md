@@ -1,0 +1,49 @@
+# Where ordered service lost time
+
+The first ordered router ([ordered-service.md](ordered-service.md)) took 1.16 to 1.18 times the ordered schedule on the main job, and a median of 1.16 in random crowds.
+The goal is 1.10. Figures are simulated unless they say otherwise. Seeds and named ports are those of `bench/links/sweep_ordering.py`.
+
+## Dividing the excess
+
+A fetch's time is the mean time at which its bytes arrive, plus the time for which they then lie in an unfinished fetch. Summed over equal fetches, the first part depends only on
+how much the ports send, and not on the order. The second is at least half of the time that the console's links need. So there are only two ways to lose: idle ports, and slow or interrupted service.
+
+| Mean, s | Measured | Limit | Excess of slow service | Excess of idle ports |
+|---|---|---|---|---|
+| Main job | 62.5 | 54.4 | 5.3 | 2.8 |
+| Seed 1: 2 ports, 2 crashes | 61.5 | 46.8 | 9.1 | 5.6 |
+| Seed 5: 4 ports, a crash | 51.8 | 42.0 | 7.0 | 2.9 |
+| Seed 7: 6 ports, hotspots, 18 times their rate | 40.9 | 29.3 | 8.7 | 3.0 |
+
+The limit has some slow service too, so the last column is slightly too high. A chart of each console's state over time showed four causes.
+
+1. **The last third of every crowd was shared equally.** A port that loses 3% falls behind its model. All late consoles have nearly the same deadline, so they lost their laxity
+   together, and consoles without laxity are always served.
+2. **Each finish left a gap.** The other consoles needed 0.3 to 0.5 s to take the free rate, which idled 3 to 5% of a small port. An admitted console needed 2 to 5 s to reach its share beside a standing queue.
+3. **The gaps made attempts fail.** The load rose to 3 and more, or the router shared equally for 8 to 16 s. The released faces then sent at their old rates, and lost more than they delivered.
+4. **A console's hotspot was served while its fibre waited** at another router.
+
+## Changes
+
+Each row removes one change from the new design. The cells cover 28 seeds from 1 to 31; a difference below 0.004 is noise. The first router had a mean of 1.152 on 12 of them, where the first two changes together gave 1.123.
+
+| Without | Mean ratio: mean / median | Mean of the p99 stretch | Kept |
+|---|---|---|---|
+| Nothing | 1.104 / 1.092 | 1.140 | |
+| Start rates | **1.120** / 1.104 | 1.157 | Yes |
+| A model whose speed follows the real backlog | **1.111** / 1.100 | 1.111 | Yes |
+| Progress in the sort key | 1.109 / 1.099 | 1.146 | Yes |
+| The early withdrawal of a finishing console | 1.106 / 1.099 | 1.138 | Yes |
+| The limit on the last admitted console | 1.105 / 1.098 | 1.139 | Yes |
+| Links that follow the main link | 1.105 / 1.091 | 1.120 | See below |
+| A second router of the main link that follows the first | 1.105 / 1.095 | 1.122 | No |
+| Consoles without laxity that wait for a free rate, until they are 8% late | 1.105 / 1.095 | 1.117 | No |
+| Asking a lost router again after 4 s | 1.103 / 1.098 | 1.136 | No |
+
+- **Start rates** made the rest possible. The controllers are slow only because they must guess; the router knows the share. Without gaps, the load can fall to its minimum in one step.
+  That removed the descent, its three adaptive rules and two windows of utilization. One integral, the *deficit*, now raises the load and ends an attempt, and it bounds the harm of an attempt to 0.5 s of the port.
+- **Wrong guess: one deadline per console.** Routers' frontiers differ, so equal deadlines would not make them serve at the same time. Progress is a key that all routers share already.
+- **Wrong guess: a tolerance for lateness.** It was the first cure for cause 1, and gained nothing once the model followed the backlog.
+- **A lower load** of 1.05 gives 1.100 / 1.096. It hides a port that grows, because the goodput can then rise by only 5%.
+- **A packet scheduler with strict priority** was designed and not built. It needs the port's rate within 1%, from below: above it, a queue forms and the controllers share equally again. And each 1% of an idle port costs
+  1.8% of the main job's mean.
