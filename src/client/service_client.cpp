@@ -31,16 +31,9 @@ bool has_changed_significantly(const ServiceDemand& previous, const ServiceDeman
     return 5 * (high - low) > high;
   };
   return previous.fetch_id != demand.fetch_id || previous.is_path_idle != demand.is_path_idle ||
-         previous.main_link != demand.main_link ||
          (previous.remaining_bytes == 0) != (demand.remaining_bytes == 0) ||
          has_changed(&ServiceDemand::console_rate_bps) || has_changed(&ServiceDemand::face_rate_bps) ||
          has_changed(&ServiceDemand::free_rate_bps);
-}
-
-std::vector<const Endpoint*> list_connected_endpoints(const EndpointTable& table) {
-  return table.list_endpoints([&](const Endpoint& endpoint) {
-    return endpoint.is_open() && table.get_face(endpoint).state == FaceState::kUp;
-  });
 }
 
 }  // namespace
@@ -110,14 +103,7 @@ void ServiceClient::update_faces(TimePoint now, std::span<const PathCapacity> pa
   demand_.age = now - *start_time_;
   demand_.console_rate_bps = to_content_rate_bps(scale * rate_pps);
   for (const PathCapacity& path : paths) {
-    for (const Endpoint* endpoint : list_connected_endpoints(*path.table))
-      update_wait(now, endpoint->face_id, endpoint->progress_time);
-  }
-  const PathCapacity& main_path = *std::ranges::max_element(paths, {}, [](const PathCapacity& path) {
-    return list_connected_endpoints(*path.table).empty() ? 0 : path.rate_pps;
-  });
-  for (const PathCapacity& path : paths) {
-    if (path.rate_pps > 0) declare_path(now, {path.table, scale * path.rate_pps}, *main_path.table);
+    if (path.rate_pps > 0) declare_path(now, {path.table, scale * path.rate_pps}, demand_);
   }
 }
 
@@ -130,23 +116,15 @@ void ServiceClient::update_finish_time(TimePoint now, std::span<const PathCapaci
   finish_time_ = now + from_seconds(std::min(duration_s, to_seconds(kMaxServiceDuration)));
 }
 
-MainLinkState ServiceClient::get_main_link_state(const EndpointTable& main_table) const {
-  MainLinkState state = MainLinkState::kWaiting;
-  for (const Endpoint* endpoint : list_connected_endpoints(main_table)) {
-    if (endpoint->state != EndpointState::kActive || is_waiting(endpoint->face_id)) continue;
-    if (main_table.get_face(*endpoint).service.state == ServiceState::kServed || !endpoint->is_overloaded())
-      return MainLinkState::kServed;
-    state = MainLinkState::kUndecided;
-  }
-  return state;
-}
-
-void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, const EndpointTable& main_table) {
-  const std::vector<const Endpoint*> endpoints = list_connected_endpoints(*path.table);
+void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand) {
+  const std::vector<const Endpoint*> endpoints = path.table->list_endpoints([&](const Endpoint& endpoint) {
+    return endpoint.is_open() && path.table->get_face(endpoint).state == FaceState::kUp;
+  });
   double active_count = 0;
-  for (const Endpoint* endpoint : endpoints) active_count += is_waiting(endpoint->face_id) ? 0 : 1;
-  ServiceDemand demand = demand_;
-  if (path.table != &main_table) demand.main_link = get_main_link_state(main_table);
+  for (const Endpoint* endpoint : endpoints) {
+    update_wait(now, endpoint->face_id, endpoint->progress_time);
+    active_count += is_waiting(endpoint->face_id) ? 0 : 1;
+  }
   for (const Endpoint* endpoint : endpoints) {
     if (!path.table->get_face(*endpoint).remote_parameters.accepts_demand) continue;
     demand.face_rate_bps = to_content_rate_bps(path.rate_pps / static_cast<double>(endpoints.size()));

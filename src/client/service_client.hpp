@@ -46,8 +46,7 @@ class ServiceClient final : private FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
   void update_wait(TimePoint now, FaceId face_id, TimePoint progress_time);
-  void declare_path(TimePoint now, const PathCapacity& path, const EndpointTable& main_table);
-  [[nodiscard]] MainLinkState get_main_link_state(const EndpointTable& main_table) const;
+  void declare_path(TimePoint now, const PathCapacity& path, ServiceDemand demand);
   void update_finish_time(TimePoint now, std::span<const PathCapacity> paths);
   void declare_face(TimePoint now, FaceId face_id, ServiceDemand demand);
 

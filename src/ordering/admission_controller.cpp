@@ -7,8 +7,8 @@ namespace {
 
 constexpr double kSampleSeconds = to_seconds(kPortSampleInterval);
 
-/// The excess covers errors of the declared rates, and lets the goodput show a capacity that has grown.
-constexpr double kMinLoad = 1.15;
+/// The excess covers errors of the declared rates. It slows the served consoles by as much.
+constexpr double kMinLoad = 1.05;
 
 /// With less demand over the goodput, ordering gains nothing.
 constexpr double kMinCongestedLoad = 1.5;

@@ -74,8 +74,6 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
     demand = *report.demand;
   } else {
     demand.face_rate_bps += report.demand->face_rate_bps;
-    // A router that has a face on the main link decides for all its faces.
-    demand.main_link = std::min(demand.main_link, report.demand->main_link);
     demand.is_path_idle |= report.demand->is_path_idle;
     demand.remaining_bytes = std::min(demand.remaining_bytes, report.demand->remaining_bytes);
   }

@@ -28,10 +28,9 @@ constexpr double kMaxLevelRatio = 2;
 /// In the order of service.
 enum class Precedence : uint8_t {
   kUrgent,    ///< It has no laxity, so it is served even above the load.
-  kStarted,   ///< This router serves it, or another one serves its main link.
+  kStarted,   ///< It is served already.
   kIdlePath,  ///< It may use capacity that the served consoles cannot, so it is served in addition.
   kOrdinary,
-  kDeferred,  ///< Its main link waits at another router.
 };
 
 struct Turn {
@@ -46,15 +45,10 @@ struct Turn {
 
 bool is_served(const Console& console) { return console.status.state == ServiceState::kServed; }
 
-bool has_started(const Console& console) {
-  return is_served(console) || console.demand.main_link == MainLinkState::kServed;
-}
-
 Precedence select_precedence(const Console& console, bool are_idle_paths_rare) {
-  if (are_idle_paths_rare && console.demand.is_path_idle && !console.is_urgent) return Precedence::kIdlePath;
-  if (console.demand.main_link == MainLinkState::kWaiting) return Precedence::kDeferred;
   if (console.is_urgent) return Precedence::kUrgent;
-  return has_started(console) ? Precedence::kStarted : Precedence::kOrdinary;
+  if (are_idle_paths_rare && console.demand.is_path_idle) return Precedence::kIdlePath;
+  return is_served(console) ? Precedence::kStarted : Precedence::kOrdinary;
 }
 
 Turn make_turn(double now_s, double capacity, bool are_idle_paths_rare, Console& console) {
@@ -68,16 +62,11 @@ Turn make_turn(double now_s, double capacity, bool are_idle_paths_rare, Console&
   const double remaining_fraction =
       std::min(1.0, console.get_remaining_bytes() / static_cast<double>(console.demand.total_bytes + 1));
   return {&console, service_time_s, laxity_s, select_precedence(console, are_idle_paths_rare),
-          remaining_fraction * horizon_s * (has_started(console) ? kStartedHorizonFactor : 1)};
+          remaining_fraction * horizon_s * (is_served(console) ? kStartedHorizonFactor : 1)};
 }
 
-std::vector<Turn> list_turns(TimePoint now, double capacity, ConsoleTable& table) {
-  std::vector<Console*> consoles = table.list_connected_consoles();
-  // A policer, or a router's CPU, builds no queue. All paths are then idle, which shows nothing.
-  const bool are_idle_paths_rare =
-      2 * std::ranges::count_if(consoles,
-                                [](const Console* console) { return console->demand.is_path_idle; }) <=
-      std::ssize(consoles);
+std::vector<Turn> list_turns(TimePoint now, double capacity, bool are_idle_paths_rare,
+                             std::span<Console* const> consoles) {
   std::vector<Turn> turns;
   double first_key_s = INFINITY;
   for (Console* console : consoles) {
@@ -147,13 +136,18 @@ double compute_share(std::vector<VirtualFetch>& fetches, double capacity, double
 }  // namespace
 
 double admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable& table) {
-  const std::vector<Turn> turns = list_turns(now, limits.capacity, table);
+  const std::vector<Console*> consoles = table.list_connected_consoles();
+  const auto has_idle_path = [](const Console* console) { return console->demand.is_path_idle; };
+  const bool are_idle_paths_rare = 2 * std::ranges::count_if(consoles, has_idle_path) <= std::ssize(consoles);
+  const std::vector<Turn> turns = list_turns(now, limits.capacity, are_idle_paths_rare, consoles);
   const double typical_goodput = compute_typical_goodput(turns);
   double unserved_rate = 0;
   for (const VirtualFetch& fetch : table.get_undeclared_fetches())
     unserved_rate += std::min(fetch.max_rate, limits.fair_rate);
   double free_rate = limits.admitted_rate - unserved_rate;
   double idle_path_rate = kIdlePathFraction * limits.capacity;
+  // Either the port builds no queue, like a policer, or it has grown. Only more demand shows which.
+  if (!are_idle_paths_rare) free_rate += idle_path_rate;
   double served_bytes = 0;
   std::vector<VirtualFetch> served_fetches;
   std::vector<Turn> waiting_turns;

@@ -25,7 +25,6 @@ void write_service_fields(ByteWriter& writer, const ServiceDemand& demand) {
                                   demand.face_rate_bps, demand.free_rate_bps})
     writer.write_varint(quantity);
   write_flag(writer, demand.is_path_idle);
-  writer.write_integer(static_cast<uint8_t>(demand.main_link));
 }
 
 void write_service_fields(ByteWriter& writer, const ServiceStatus& status) {
@@ -37,15 +36,10 @@ void write_service_fields(ByteWriter& writer, const ServiceStatus& status) {
 
 std::optional<ServiceMessage> read_service_fields(uint64_t type, ByteReader& reader) {
   if (type == ServiceMessage(ServiceDemand{}).index()) {
-    return ServiceDemand{reader.read_integer<uint64_t>(),
-                         read_service_duration(reader),
-                         read_service_quantity(reader),
-                         read_service_quantity(reader),
-                         read_service_quantity(reader),
-                         read_service_quantity(reader),
-                         read_service_quantity(reader),
-                         read_flag(reader),
-                         read_extensible_enum(reader, MainLinkState::kWaiting, MainLinkState::kUndecided)};
+    return ServiceDemand{reader.read_integer<uint64_t>(), read_service_duration(reader),
+                         read_service_quantity(reader),   read_service_quantity(reader),
+                         read_service_quantity(reader),   read_service_quantity(reader),
+                         read_service_quantity(reader),   read_flag(reader)};
   }
   if (type != ServiceMessage(ServiceStatus{}).index()) return std::nullopt;
   return ServiceStatus{read_extensible_enum(reader, ServiceState::kWaiting, ServiceState::kUnordered),

@@ -9,13 +9,6 @@
 
 namespace rankcast {
 
-/// A console's *main link* is its fastest one. The routers of its other links follow those of that link.
-enum class MainLinkState : uint8_t {
-  kUndecided,  ///< The face is on the main link, or the router of that link has not ordered its consoles yet.
-  kServed,
-  kWaiting,
-};
-
 /// What a console declares on each face. Sizes and rates count content bytes.
 struct ServiceDemand {
   uint64_t fetch_id = 0;  ///< Random, and equal on all faces of one fetch.
@@ -26,7 +19,6 @@ struct ServiceDemand {
   uint64_t face_rate_bps = 0;     ///< The part of `console_rate_bps` that is due to this face.
   uint64_t free_rate_bps = 0;     ///< What this face can add to the served ones. 0 just before the finish.
   bool is_path_idle = false;      ///< The face waits, although its round trips show no queue.
-  MainLinkState main_link = MainLinkState::kUndecided;
 
   bool operator==(const ServiceDemand&) const = default;
 };

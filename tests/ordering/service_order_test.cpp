@@ -54,15 +54,6 @@ TEST_F(ServiceOrderTest, MuchEarlierDeadlinePreemptsOnlyAConsoleWithLittleProgre
   EXPECT_EQ(admit_links(2), (Indices{0, 2}));
 }
 
-TEST_F(ServiceOrderTest, OtherLinksFollowTheMainLink) {
-  add_console(20).demand.main_link = MainLinkState::kWaiting;
-  add_console(40);
-  add_console(50).demand.main_link = MainLinkState::kServed;
-  EXPECT_EQ(admit_links(1), Indices{2});
-  EXPECT_EQ(admit_links(2), (Indices{1, 2}));
-  EXPECT_EQ(admit_links(3), (Indices{0, 1, 2}));
-}
-
 TEST_F(ServiceOrderTest, LastAdmittedConsoleGetsTheRestOfThePort) {
   const Console& first = add_console(40);
   const Console& second = add_console(50);
@@ -78,13 +69,15 @@ TEST_F(ServiceOrderTest, SuccessorStartsWhileAConsoleFinishes) {
   EXPECT_EQ(admit_links(1), (Indices{0, 1}));
 }
 
-TEST_F(ServiceOrderTest, IdlePathIsServedInAdditionUnlessMostPathsAreIdle) {
+TEST_F(ServiceOrderTest, FewIdlePathsAreServedInAdditionAndManyRaiseTheLoad) {
   add_console(40, ServiceState::kServed);
   Console& second = add_console(50);
   add_console(60).demand.is_path_idle = true;
   EXPECT_EQ(admit_links(1), (Indices{0, 2}));
   second.demand.is_path_idle = true;
-  EXPECT_EQ(admit_links(1), Indices{0});
+  table_.get_consoles()[2].status = {ServiceState::kWaiting};
+  EXPECT_EQ(admit_links(1), (Indices{0, 1}));
+  EXPECT_EQ(second.rate_fraction, 0.25);
 }
 
 }  // namespace

@@ -7,8 +7,7 @@ namespace {
 
 TEST(ServiceMessagesTest, SurviveEncodingAndRejectTruncation) {
   for (const ServiceMessage& message :
-       {ServiceMessage(ServiceDemand{7, 1500ms, 6'000'000'000, 1000, 300'000'000, 1000, 2000, true,
-                                     MainLinkState::kWaiting}),
+       {ServiceMessage(ServiceDemand{7, 1500ms, 6'000'000'000, 1000, 300'000'000, 1000, 2000, true}),
         ServiceMessage(ServiceStatus{ServiceState::kServed, 40s, 55s, 80'000'000})}) {
     Bytes bytes = encode_service_message(message);
     EXPECT_EQ(parse_service_message(bytes), message);
