@@ -25,7 +25,7 @@ The limit has some slow service too, so the last column is slightly too high. A 
 
 ## Changes
 
-Each row removes one change from the new design. The cells cover 28 seeds from 1 to 31; a difference below 0.004 is noise. The first router had a mean of 1.152 on 12 of them, where the first two changes together gave 1.123.
+Each row removes one change from a draft that had all of them, at a load of 1.15. The cells cover 28 seeds from 1 to 31; a difference below 0.004 is noise. The first router had a mean of 1.152 on 12 of them, where the first two changes together gave 1.123.
 
 | Without | Mean ratio: mean / median | Mean of the p99 stretch | Kept |
 |---|---|---|---|
@@ -35,15 +35,26 @@ Each row removes one change from the new design. The cells cover 28 seeds from 1
 | Progress in the sort key | 1.109 / 1.099 | 1.146 | Yes |
 | The early withdrawal of a finishing console | 1.106 / 1.099 | 1.138 | Yes |
 | The limit on the last admitted console | 1.105 / 1.098 | 1.139 | Yes |
-| Links that follow the main link | 1.105 / 1.091 | 1.120 | See below |
-| A second router of the main link that follows the first | 1.105 / 1.095 | 1.122 | No |
+| Other links that wait for a console's fastest link, and follow it | 1.105 / 1.091 | 1.120 | No |
+| A second router of one link that follows the first | 1.105 / 1.095 | 1.122 | No |
 | Consoles without laxity that wait for a free rate, until they are 8% late | 1.105 / 1.095 | 1.117 | No |
 | Asking a lost router again after 4 s | 1.103 / 1.098 | 1.136 | No |
 
 - **Start rates** made the rest possible. The controllers are slow only because they must guess; the router knows the share. Without gaps, the load can fall to its minimum in one step.
   That removed the descent, its three adaptive rules and two windows of utilization. One integral, the *deficit*, now raises the load and ends an attempt, and it bounds the harm of an attempt to 0.5 s of the port.
-- **Wrong guess: one deadline per console.** Routers' frontiers differ, so equal deadlines would not make them serve at the same time. Progress is a key that all routers share already.
+- **Wrong guess: that routers must be told to serve a console together.** It was the main suspect, but the rule that did so made the main job no faster: 1.107 with it, 1.100 without. Progress in the sort key
+  does the same without a message. The commit "Remove the rule that a console's links follow its fastest one" has the code. One deadline per console was not built: the routers' queues differ, so it would not align them.
 - **Wrong guess: a tolerance for lateness.** It was the first cure for cause 1, and gained nothing once the model followed the backlog.
-- **A lower load** of 1.05 gives 1.100 / 1.096. It hides a port that grows, because the goodput can then rise by only 5%.
+- **A load of 1.05** instead of 1.15 gives 1.100 / 1.096 here, and takes the main job from 1.107 to 1.094. The goodput then hardly shows a port that grows, so the load rises when most waiting consoles see no queue.
 - **A packet scheduler with strict priority** was designed and not built. It needs the port's rate within 1%, from below: above it, a queue forms and the controllers share equally again. And each 1% of an idle port costs
   1.8% of the main job's mean.
+
+## Faults that the new rules exposed
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a crash, half of the consoles were without laxity for 50 s (seed 1: 1.26) | A restarted router credits a console's age at its own equal share, which is high while it has few consoles. And rates measured then bounded the deadlines for good | Debts that no lead offsets are cancelled. Only a rate above 1.25 shares bounds a deadline |
+| A TCP console that was alone kept 3 shares, and delayed the others 1.4 times | Ordering now starts before it has yielded, so it seemed to have a private path | It must also fill its link |
+| The last consoles were 7% late beside old consoles | The limit of old consoles ended with the last wait, before the debts were repaid | It lasts while the port is full |
+| Nobody left a slowed port for 35 s | The only trial of an offer went to the served console, which declined | Waiting consoles get the trials first |
+| Behind aggregation links, 27% of the bytes came from other regions, instead of 17% | With few served consoles, a trial fills its link. And a console that returned was told to wait, so it stayed away | A trial counts for the refutation, and a console then returns even to a wait: 9% |

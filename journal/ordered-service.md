@@ -72,7 +72,9 @@ A client that downloads without end under new fetch IDs keeps the front, as if i
 the rate of its link, 54% waiting in the order and 12% sharing the port. With `--egress-limit`, 3 workers and 16 console processes, the 4 consoles of 0.4.0 took 30.6 s beside ordered ones, and 33.6 s with equal
 shares (2 runs each). Fetches of 1 MB take 1.6 s in an ordered crowd and 3.4 s in an equal one (simulated).
 
-## What stands in the way
+## What stood in the way
+
+[order-losses.md](order-losses.md) measures these causes, and replaces the descent of the load.
 
 - **Several routers.** Random crowds on one port have a mean ratio of 1.05 to 1.2, and those on many ports with hotspots 1.3 to 1.66. `four-ports` varies from 42.5 to 45.3 s with the console's choice of routers; its limit is 42.7.
   Each router has its own deadline for a console, and they differ by 10 s and more, so a console is often served on one link only.

@@ -45,13 +45,10 @@ void Session::handle_service_message(TimePoint now, ByteSpan message) {
   const std::optional<ServiceMessage> fields = parse_service_message(message);
   const auto* status = fields ? std::get_if<ServiceStatus>(&*fields) : nullptr;
   if (status == nullptr) return;
-  if (const double rate_pps = static_cast<double>(status->start_rate_bps) / CHAR_BIT / kSliceBytes;
-      rate_pps > 0) {
-    const LinkEstimate link = transport_->get_link_estimate();
-    // Bursts pass a policer, so the declared rate of such a link is too high.
-    const bool is_increase = rate_pps > link.delivery_rate_pps;
-    if (is_increase ? !link.is_policed : info_->service.is_waiting()) transport_->resume_at_rate(rate_pps);
-  }
+  const double rate_pps = static_cast<double>(status->start_rate_bps) / CHAR_BIT / kSliceBytes;
+  if (rate_pps > 0 &&
+      (info_->service.is_waiting() || rate_pps > transport_->get_link_estimate().delivery_rate_pps))
+    transport_->resume_at_rate(rate_pps);
   info_->service = {status->state, now + status->start_delay, now + status->finish_delay};
 }
 

@@ -44,7 +44,9 @@ constexpr int kMaxRetryDoublings = 4;
 }  // namespace
 
 double AdmissionController::get_admitted_rate() const {
-  return kMinLoad * std::exp2(deficit_s_ / kMaxDeficitSeconds) * get_capacity();
+  // The peak needs two periods to follow a port that has grown.
+  const double capacity = std::max(get_capacity(), goodputs_.get_mean(kSamplesPerPeriod / 2));
+  return kMinLoad * std::exp2(deficit_s_ / kMaxDeficitSeconds) * capacity;
 }
 
 void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
@@ -53,7 +55,7 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
   send_rates_.add_sample(sample.goodput + sample.loss_rate, decay);
   // Equal sharing would overload the slowed port for seconds.
   if (constexpr size_t kCount = kSamplesPerPeriod / 4;
-      is_ordering_ && goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
+      is_rate_confirmed() && goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
     goodputs_.discard_samples(kCount);
     send_rates_ = goodputs_;
     deficit_s_ = 0;

@@ -54,12 +54,16 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
   return add_demands(capacity);
 }
 
+void ConsoleTable::add_undeclared_face(const FaceReport& report) {
+  totals_.demand_rate += report.goodput;
+  if (report.goodput > 0) undeclared_fetches_.push_back({kUndeclaredGrowth * report.goodput, 1, INFINITY});
+}
+
 void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
   totals_.goodput += report.goodput;
   totals_.loss_rate += report.loss_rate;
   if (!report.demand) {
-    totals_.demand_rate += report.goodput;
-    if (report.goodput > 0) undeclared_fetches_.push_back({kUndeclaredGrowth * report.goodput, 1, INFINITY});
+    add_undeclared_face(report);
     return;
   }
   Console& console = consoles_[report.demand->fetch_id];
@@ -82,7 +86,11 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
   console.delivered_bytes += report.goodput * interval_s;
   const double free_rate =
       to_byte_rate(std::min(report.demand->free_rate_bps, report.demand->console_rate_bps));
-  console.demand_rate += report.is_backlogged ? free_rate : std::min(free_rate, report.goodput);
+  if (has_exceeded_size(console, *report.demand)) {
+    add_undeclared_face(report);
+  } else {
+    console.demand_rate += report.is_backlogged ? free_rate : std::min(free_rate, report.goodput);
+  }
   console.fetch.max_rate = std::max({to_byte_rate(demand.console_rate_bps), console.mean_goodput, 1.0});
   console.fetch.weight =
       std::clamp(to_byte_rate(demand.face_rate_bps) / std::max(to_byte_rate(demand.console_rate_bps), 1.0),

@@ -64,6 +64,7 @@ class ConsoleTable {
   std::vector<VirtualFetch>& get_undeclared_fetches() { return undeclared_fetches_; }
 
  private:
+  void add_undeclared_face(const FaceReport& report);
   void add_report(const FaceReport& report, double interval_s);
   PortSample add_demands(double capacity);
 
