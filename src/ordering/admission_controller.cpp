@@ -78,8 +78,10 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   const bool is_congested = capacity > 0 && sample.demand_rate > kMinCongestedLoad * capacity &&
                             sample.backlog_bytes > kMinBacklogSeconds * capacity;
   ++sample_count_;
-  const bool is_steady =
-      std::abs(goodputs_.get_mean(kSamplesPerPeriod / 2) - capacity) < kRateTolerance * capacity;
+  // After an attempt, consoles over TCP and those with paths of their own need longer to reach their rates.
+  const double other_rate = min_capacity_ == 0 ? goodputs_.get_mean(kSamplesPerPeriod / 2)
+                                               : goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
+  const bool is_steady = std::abs(other_rate - capacity) < kRateTolerance * capacity;
   is_ordering_ = sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
   min_capacity_ = capacity;

@@ -39,7 +39,7 @@ class AdmissionController {
   RateHistory goodputs_;
   RateHistory send_rates_;
 
-  double min_capacity_ = 0;  // During this attempt.
+  double min_capacity_ = 0;  // During the latest attempt, or 0.
   double deficit_s_ = 0;     // The time of the port that this attempt has lost, beyond the tolerance.
   bool is_ordering_ = false;
   bool is_confirmed_ = false;  // This attempt has kept the port full at a low load.

@@ -76,6 +76,7 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
                             static_cast<double>(demand.total_bytes));
     }
     demand = *report.demand;
+    console.uses_tcp = report.uses_tcp;
   } else {
     demand.face_rate_bps += report.demand->face_rate_bps;
     demand.is_path_idle |= report.demand->is_path_idle;

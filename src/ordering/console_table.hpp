@@ -17,6 +17,7 @@ struct FaceReport {
   double goodput = 0;                   ///< As the console has reported it, so the port has paced it.
   double loss_rate = 0;
   bool is_backlogged = false;  ///< It usually has queued slices, so the upstream does not limit it.
+  bool uses_tcp = false;
 };
 
 /// All faces that declare one fetch.
@@ -24,6 +25,7 @@ struct Console {
   // ConsoleTable sets these.
   ServiceDemand demand;  ///< `face_rate_bps` is the sum over the faces.
   size_t face_count = 0;
+  bool uses_tcp = false;   ///< On its first face.
   double demand_rate = 0;  ///< What it takes of the port if it is served.
   double goodput = 0;
   double mean_goodput = 0;  ///< Over about one probe period.

@@ -15,6 +15,11 @@ constexpr Duration kEstimateTolerance = 1s;
 /// A console's congestion controller takes a smaller increase of its share without a dip.
 constexpr double kMinRateStep = 1.2;
 
+// A further face of a console declares its demand within the first time, and a new console within the second.
+// Over TCP, that one would take a limit for the rate of its link.
+constexpr Duration kMinTcpDeclarationDelay = 250ms;
+constexpr Duration kMaxTcpDeclarationDelay = 2s;
+
 /// The queue of a face that the port limits is never empty. Behind a slow uplink, it empties after each
 /// generation.
 constexpr double kMinBacklogFraction = 0.8;
@@ -38,6 +43,7 @@ ServiceAgent::ServiceAgent(FaceTable& faces, PortScheduler& scheduler)
 void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
   if (!faces_->find_face(face_id)->is_incoming_client()) return;
   clients_[face_id] = {};
+  if (faces_->find_face(face_id)->path.is_tcp()) clients_[face_id].tcp_start_time = now;
   if (next_report_time_ != kNoDeadline) return;
   report_time_ = now;
   next_report_time_ = get_next_report_time(now);
@@ -114,7 +120,8 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
   FaceReport report{.demand = client.demand,
                     .goodput = to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
                     .loss_rate = loss_rate,
-                    .is_backlogged = client.backlog_fraction > kMinBacklogFraction};
+                    .is_backlogged = client.backlog_fraction > kMinBacklogFraction,
+                    .uses_tcp = faces_->find_face(face_id)->path.is_tcp()};
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;
@@ -128,8 +135,10 @@ void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, co
   // loss.
   const double loss_ratio = static_cast<double>(client.counts.lost_slice_count) /
                             static_cast<double>(client.counts.sent_slice_count + 1);
-  faces_->set_send_rate_limit(face_id,
-                              grant.rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
+  const bool measures_link = !client.demand && now > client.tcp_start_time + kMinTcpDeclarationDelay &&
+                             now < client.tcp_start_time + kMaxTcpDeclarationDelay;
+  const double rate_limit = measures_link ? INFINITY : grant.rate_limit;
+  faces_->set_send_rate_limit(face_id, rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
   update_status(now, face_id, client, grant.status);
 }
 

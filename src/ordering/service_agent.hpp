@@ -20,10 +20,11 @@ class ServiceAgent final : private FaceListener {
   struct Client {
     std::optional<ServiceDemand> demand;
     TimePoint demand_time;
-    uint64_t demand_delivered_count = 0;  ///< Slices, when `demand` arrived.
-    FaceTable::AnswerCounts counts;       ///< At the last report.
-    double backlog_fraction = 1;          ///< Of the recent reports.
-    ServiceStatus status;                 ///< As last sent.
+    TimePoint tcp_start_time = TimePoint::min();  ///< Of the face, if it uses TCP.
+    uint64_t demand_delivered_count = 0;          ///< Slices, when `demand` arrived.
+    FaceTable::AnswerCounts counts;               ///< At the last report.
+    double backlog_fraction = 1;                  ///< Of the recent reports.
+    ServiceStatus status;                         ///< As last sent.
     TimePoint status_time;
     uint64_t served_rate_bps = 0;  ///< The lowest share since the last start rate. 0 unless it is served.
     size_t idle_count = 0;         ///< Consecutive reports without a demand and without Data.

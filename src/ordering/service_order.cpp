@@ -11,6 +11,9 @@ constexpr double kRampSeconds = 0.5;
 /// A shorter wait does not repay its messages and its restart.
 constexpr double kMinWaitSeconds = 2;
 
+/// Over TCP, a console declares only its recent goodput. It is served for this long, so that this can grow.
+constexpr Duration kTcpStartTime = 6s;
+
 // Fractions of the time until the deadline. Without them, errors of the estimates would swap consoles.
 constexpr double kUrgencyHysteresis = 0.05;
 constexpr double kStartedHorizonFactor = 0.6;
@@ -56,8 +59,8 @@ Turn make_turn(double now_s, double capacity, bool are_idle_paths_rare, Console&
       console.get_remaining_bytes() / std::min(console.fetch.max_rate, capacity / console.fetch.weight);
   const double horizon_s = console.deadline_s - now_s;
   const double laxity_s = horizon_s - service_time_s - kRampSeconds;
-  console.is_urgent =
-      laxity_s <= (console.is_urgent ? kMinWaitSeconds + (kUrgencyHysteresis * horizon_s) : 0);
+  const double max_laxity_s = console.is_urgent ? kMinWaitSeconds + (kUrgencyHysteresis * horizon_s) : 0;
+  console.is_urgent = laxity_s <= max_laxity_s || (console.uses_tcp && console.demand.age < kTcpStartTime);
   // The bytes of an unfinished fetch are of no use, so progress moves a console forward at all its routers.
   const double remaining_fraction =
       std::min(1.0, console.get_remaining_bytes() / static_cast<double>(console.demand.total_bytes + 1));

@@ -40,6 +40,8 @@ def test_waiting_console_and_rollout_show_the_expected_times(network):
     content, fetches = start_crowd(network, router)
     pattern = r"waiting .*the router is full; expected start in .* s, finish in \d"
     wait_until(lambda: any(re.search(pattern, fetch.read_stderr()) for fetch in fetches), "a waiting console")
+    # The first consoles wait before the last ones have declared their sizes.
+    wait_until(lambda: router.get_metric("rankcast_backlog_bytes") > 200_000_000, "all declarations")
     rollout = ["rollout", content.name, "--via", router.address, "--network-key", network.keys.network_key]
     report = json.loads(run_rankcast(*rollout, "--json").stdout)
     assert 120_000_000 < report["total"]["backlog_bytes"] < 240_000_000
