@@ -28,8 +28,10 @@ Bounding the queue by the increase of the round-trip time was not built. It woul
 - A *slow* console clock hides a growing queue: the controller holds the delay constant, and the uplink's delay seems to rise, exactly as under an upload. Taking that rise for drift, once the sum had
   confirmed 1 ms of it, lowered the worst p95 queue at 10% from 478 to 60 ms. But it missed most smaller errors, and ordinary clocks beside an upload fell to 0.71 to 0.88 of the link. It was dropped.
 
-**Open.** A console whose clock is 0.1% or more too slow keeps its rate, but its queue grows until the buffer is full, as in 0.4.0. Control packets leave behind a burst, so their delay does not
-show the 0.7 ms by which each pause undercuts the base delay. The Data timestamps do, but they have another offset.
+## The queue of a slow clock
+
+With a slow clock, each pause undercuts the base delay, because it drains a part of the hidden queue. So the next pause is now longer by 2.5 times that decrease, until it finds the real base. On 16 links with a clock 0.1 to 10% slow,
+the median p95 queue fell from 82 to 19 ms (25 ms with a factor of 1.5), at a utilization of 1.00. A pause has at most 49 ms per period, so an error of several percent still fills the buffer.
 
 ## Stalls
 

@@ -14,4 +14,14 @@ Simulated, 20 links of 150 to 400 ms (`congestion_benchmark alone-long`):
 | No drift on a private link | 0.97 | 21, 90 |
 | Irregular dispersion alone does not mark a link as varying | 0.92 | 37, 147 |
 
-The queues include start-up. The second option would remove the signal with which a lone face yields to a newcomer. The kept one lowered the slowest face of a crowd from 0.95 to 0.94 of the mean.
+Two more steps followed, on 24 links. The last row has both.
+
+| Further change, alone | Worst utilization | p95 queue in ms: median, worst |
+|---|---|---|
+| None | 0.94 | 23, 73 |
+| A link varies only if its rate is 5% from its mean. The face's own oscillation had counted, and raised the target by 30 ms | 0.97 | 21, 49 |
+| Start-up has the low gain above 1.25 times the link's rate. One link had overshot to three times, with 760 ms of queue | 0.96 | 18, 73 |
+| A lower gain of the delay law on long paths (not kept) | 0.95 | 27, 69 |
+| Kept | 0.98 | 18, 45 |
+
+The queues include start-up. No drift on a private link would remove the signal with which a lone face yields to a newcomer. The kept one lowered the slowest face of a crowd from 0.95 to 0.94 of the mean.

@@ -27,6 +27,11 @@ constexpr double kMinSampleSeconds = 0.004;
 /// One feedback packet per 24 Data packets is 0.3% of the content.
 constexpr double kPacketsPerFeedback = 24;
 
+// Each feedback packet costs a router CPU time. After the packets of a small fetch, the interval doubles, up
+// to this time (journal/feedback-rate.md).
+constexpr double kBulkFeedbackSeconds = 0.012;
+constexpr double kMinBulkPackets = 10'000;
+
 }  // namespace
 
 double PathModel::get_target_delay_s() const {
@@ -73,8 +78,10 @@ double PathModel::get_min_sample_interval_s() const {
 }
 
 double PathModel::get_feedback_interval_s() const {
-  return std::clamp(kPacketsPerFeedback / rate_pps, get_min_sample_interval_s() / 2,
-                    to_seconds(kMaxFeedbackInterval));
+  const double interval_s = kPacketsPerFeedback / rate_pps;
+  const double max_interval_s = packet_count < kMinBulkPackets ? interval_s : 2 * interval_s;
+  return std::clamp(std::clamp(kBulkFeedbackSeconds, interval_s, max_interval_s),
+                    get_min_sample_interval_s() / 2, to_seconds(kMaxFeedbackInterval));
 }
 
 double PathModel::get_link_share() const {

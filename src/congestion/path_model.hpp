@@ -41,6 +41,7 @@ struct PathModel {
   bool is_background = false;
   double base_rtt_s = 0;
   double sample_duration_s = 0;  ///< 0 before the first sample.
+  double packet_count = 0;       ///< Of the samples outside the probes.
 
   double rate_pps = 0;       ///< The arrival rate, which is the send rate that keeps the queue constant.
   double peak_rate_pps = 0;  ///< Follows `rate_pps` downwards only slowly.
@@ -51,6 +52,7 @@ struct PathModel {
   double queue_delay_s = 0;
   double mean_queue_delay_s = 0;  ///< Over about one loop delay.
   double peak_queue_delay_s = 0;  ///< Includes the pulses, and follows them downwards only slowly.
+  double base_decrease_s = 0;     ///< See QueueEstimator::get_repeated_decrease_s().
   double jitter_s = 0;
   double reserve_delay_s = 0;   ///< See RateVariationMeter. It is at least `stall_reserve_s`.
   double stall_reserve_s = 0;   ///< See SenderStallMeter.

@@ -37,6 +37,9 @@ bool QueueEstimator::is_buffer_full(const PathModel& model) const {
 
 void QueueEstimator::add_probe(const ProbeResult& probe, const PathModel& model) {
   const double baseline_s = probe.get_delay(ProbePhase::kBaseline).burst_mean_s;
+  const double decrease_s = std::ranges::min(baseline_delays_s_) - baseline_s - (2 * jitter_s_);
+  was_base_decreasing_ = base_decrease_s_ > 0;
+  base_decrease_s_ = std::isfinite(decrease_s) ? std::max(0.0, decrease_s) : 0;
   std::shift_right(baseline_delays_s_.begin(), baseline_delays_s_.end(), 1);
   baseline_delays_s_.front() = std::min(baseline_s, get_sample_bound_s()) + jitter_s_;
   min_sample_delay_s_ = INFINITY;

@@ -25,6 +25,9 @@ class QueueEstimator {
 
   [[nodiscard]] double get_queue_delay_s(double delay_s) const;
 
+  /// Returns by how much the last baseline has lowered the base delay, if the one before it did so too.
+  [[nodiscard]] double get_repeated_decrease_s() const { return was_base_decreasing_ ? base_decrease_s_ : 0; }
+
   /// Returns whether the delay stays near an upper limit, with rare drops. The delay of a buffer that has
   /// room stays near a lower limit instead. This needs no base delay, which a permanent overload hides.
   [[nodiscard]] bool is_buffer_full(const PathModel& model) const;
@@ -50,6 +53,8 @@ class QueueEstimator {
   double max_jitter_s_ = 0;               ///< Since the last baseline.
   double jitter_s_ = 0;
   std::optional<DelayStep> step_;
+  double base_decrease_s_ = 0;
+  bool was_base_decreasing_ = false;
 
   double mean_delay_s_ = 0;
   double time_fraction_above_mean_ = 0.5;

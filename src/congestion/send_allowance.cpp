@@ -38,6 +38,10 @@ constexpr double kMaxWindowMarginSeconds = 2;
 /// The part of a pause that the pulse does not make up for, in target delays. It is the cost of the probes.
 constexpr double kPauseMargin = 0.25;
 
+/// Pauses that keep lowering the base delay have left a queue, which a slow clock hides. The next one is
+/// longer by this multiple of the decrease.
+constexpr double kBaseDecreaseGain = 2.5;
+
 /// With congestion loss, the pause and the depth each withhold this many times the overload.
 constexpr double kDepthPerLoss = 2;
 
@@ -127,11 +131,12 @@ ProbePlan compute_probe_plan(const PathModel& model, double pulse_s) {
   const bool restores_stalls = model.stall_reserve_s > 0 && pulse_s == 0;
   const double queue_s =
       std::max(model.mean_queue_delay_s, model.is_loss_limited ? 0 : model.stall_reserve_s);
-  return {.pause = limit_time(model.mean_queue_delay_s + margin_s),
-          .depth = depth,
-          .pulse = limit_time(pulse_s > 0 ? pulse_s : queue_s),
-          .has_return_pause = pulse_s > 0,
-          .restores_stalls = restores_stalls};
+  return {
+      .pause = limit_time(model.mean_queue_delay_s + margin_s + (kBaseDecreaseGain * model.base_decrease_s)),
+      .depth = depth,
+      .pulse = limit_time(pulse_s > 0 ? pulse_s : queue_s),
+      .has_return_pause = pulse_s > 0,
+      .restores_stalls = restores_stalls};
 }
 
 }  // namespace rankcast

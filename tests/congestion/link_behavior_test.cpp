@@ -285,6 +285,13 @@ SEEDED_TEST_P(LinkBehaviorTest, FillsTheLinkWithAClockTenPercentSlow) {
   expect_full_link_with_clock_error(-0.1);
 }
 
+SEEDED_TEST_P(LinkBehaviorTest, SlowClockDoesNotFillTheBuffer) {
+  LinkParameters parameters = make_link(0.03);
+  parameters.downlink.buffer = 500ms;
+  add_flow(parameters, -0.005);
+  EXPECT_LT(measure_for(20s).queue_delay_p95, 30ms);
+}
+
 SEEDED_TEST_P(LinkBehaviorTest, RecoversAfterAnOutage) {
   start_flow(make_link(0.03));
   network_.block_link(flow_->get_link());
