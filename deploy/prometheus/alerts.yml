@@ -56,7 +56,7 @@ groups:
         expr: rate(rankcast_drops_total{reason=~"(receive|send)_buffer_full"}[5m]) > 10
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A socket buffer overflows; raise socket-buffer or threads."}
+        annotations: {summary: "A socket buffer or an interface queue overflows; raise socket-buffer or threads, or check tc -s qdisc."}
       - alert: RankcastWorkerSaturated
         expr: rate(rankcast_worker_cpu_seconds_total[5m]) > 0.9
         for: 5m

@@ -15,7 +15,7 @@ struct SendCounters {
   uint64_t datagrams = 0;
   uint64_t bytes = 0;
   uint64_t system_calls = 0;
-  uint64_t buffer_full_drops = 0;  ///< The socket buffer or the interface queue was full.
+  uint64_t buffer_full_drops = 0;  ///< The socket buffer was full. Linux hides the drops of interface queues.
   uint64_t error_drops = 0;        ///< No route, an interface that is down, a firewall, or a closed socket.
   uint64_t segmentation_fallbacks = 0;  ///< Messages that the kernel accepted only as single datagrams.
 
