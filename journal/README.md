@@ -37,6 +37,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A share beside TCP](tcp-competition.md)
 - [Clocks that run at different rates](clock-rate.md)
 - [An oscillation on long paths](long-paths.md)
+- [How often a receiver reports](feedback-rate.md)
 - [Background mode](background-mode.md)
 - [Links whose rate varies quickly](varying-links.md)
 - [One share for a console over TCP](tcp-sharing.md)

@@ -121,6 +121,14 @@ SEEDED_TEST_P(LinkBehaviorTest, HeavyLossDoesNotCollapseTheRate) {
   EXPECT_GT(measure_for(20s).utilization, 1 / kMaxStretch);
 }
 
+SEEDED_TEST_P(LinkBehaviorTest, RecoversWhenHeavyLossEnds) {
+  start_flow(make_link(0.03));
+  network_.set_link_parameters(flow_->get_link(), make_link(0.3));
+  network_.run_for(3s);
+  network_.set_link_parameters(flow_->get_link(), make_link(0.03));
+  expect_recovery_within_two_seconds();
+}
+
 SEEDED_TEST_P(LinkBehaviorTest, DeepBufferStaysNearlyEmpty) {
   LinkParameters parameters = make_link(0.03);
   parameters.downlink.buffer = 500ms;

@@ -22,3 +22,15 @@ The case runs the first two, which are the largest deviations.
 **No fix was built.** The faces are slow, but none stops. Each remedy is a change of the controller, which changes the traces of all fetches and needs the sweeps of shared links again.
 
 **In 0.5.0**, after the repairs of [heavy loss](../../heavy-random-loss.md) and [competition](../../tcp-competition.md), the first test passes all 20 seeds, and the second fails 1, with 12% of the link. The others were not counted again.
+
+## The slowdown, traced
+
+When the link fell to a twentieth, the face kept dropping 75% of its packets for 3 s. Its rate is that of the *sent* packets, which makes it immune to random loss, and the delay law lowers it by only a third per loop.
+The face then stayed at the slow link's rate for 3 s after the link had recovered, because it received no pair of packets, probably under the sender's own limit after heavy loss.
+
+Above 20% congestion loss and with a queue, the rate now also follows what arrives. Of 400 seeds, 1 misses the goal instead of 7 (4 with a threshold of 35%).
+
+## Short buffers
+
+Two changes from [the simpler controller](../../congestion-model.md) lowered the drops of crowds behind a 5 ms buffer from 7.0% to 4.3%: no pulse while loss limits a face, and detection of loss also at the target delay.
+Each alone gained a third or less. But with 15 to 30% random loss, the slowest face then fell from 0.85 to 0.63 of the mean, so they were not kept.
