@@ -24,4 +24,7 @@ Two more steps followed, on 24 links. The last row has both.
 | A lower gain of the delay law on long paths (not kept) | 0.95 | 27, 69 |
 | Kept | 0.98 | 18, 45 |
 
+The first of them lost the reserve of a real cellular link of 100 Mbit/s (0.73 of its capacity instead of 0.82), whose jitter hides its rate. So the dispersion now counts as steady only below 0.2 ms of jitter, and within 10% as before.
+On 24 new long links, the worst utilization is 0.97 with either rule, and 0.90 without.
+
 The queues include start-up. No drift on a private link would remove the signal with which a lone face yields to a newcomer. The kept one lowered the slowest face of a crowd from 0.95 to 0.94 of the mean.

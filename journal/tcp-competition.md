@@ -91,6 +91,8 @@ Neither was kept. One link varies by up to two times between runs, so the simula
 
 The delay of the packet before each gap would tell an overflow from random loss without a pause. That is untried.
 
+On an idle machine, 48 more links of up to 920 Mbit/s (seeds 401 to 448, 6 of them uplinks) had no starved and 6 excessive ones, both before and after the changes to [long paths](long-paths.md). No run was late.
+
 ## Not built
 
 Emulating BBR would meet the lower goal by construction. But a BBR flow in the console's place got 0.27 to 5.7 shares, and our [BBRv3](congestion-model.md) exceeded 2 shares on most links.

@@ -9,7 +9,7 @@ constexpr double kSlopeIntervalSeconds = 0.1;
 constexpr double kSlopeHistorySeconds = 2;
 constexpr double kSlopeJitterMargin = 2;
 
-constexpr double kMaxLinkRateError = 0.05;
+constexpr double kMaxLinkRateError = 0.1;
 
 /// Keeps a single change of the rate or the route from counting as variation.
 constexpr double kMaxSlope = 0.25;
@@ -35,7 +35,9 @@ void RateVariationMeter::add_sample(const PathSample& sample, const PathModel& m
   const double slope =
       std::clamp((change_s - (kSlopeJitterMargin * model.jitter_s)) / interval_s_, 0.0, kMaxSlope);
   // Other flows change the delay too, but not the dispersion.
+  // Much jitter makes the dispersion steady, but it then shows nothing about the link.
   const bool is_link_constant =
+      (model.is_dispersion_regular() || model.jitter_s < kIdleNoiseSeconds) &&
       std::abs(std::log(model.link_rate_pps / model.mean_link_rate_pps)) < kMaxLinkRateError;
   mean_slope_ = std::lerp(mean_slope_, is_link_constant ? 0 : slope,
                           std::min(1.0, std::exchange(interval_s_, 0) / kSlopeHistorySeconds));
