@@ -39,6 +39,8 @@ constexpr double kStarvedEntryEvidence = 0.5;
 }  // namespace
 
 void CompetitionEstimator::add_sample(const PathSample& sample, const PathModel& model) {
+  // After a wait, the last probe must not cap the rate at which the face resumes.
+  if (sample.duration_s > to_seconds(kProbePeriod)) has_residual_queue_ = false;
   if (!model.is_in_startup) flow_counter_.add_sample(sample, model);
 }
 
