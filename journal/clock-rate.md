@@ -45,6 +45,8 @@ Stalls of 25 ms at the receiver, every 0.1 to 1 s, cost at most 1%. At the sende
 | Both, and 10% above the link's rate below the reserve | 0.91, 0.96 | 21 |
 | ... and the sender catches up by the reserve instead of the mean queue (kept) | 0.93, 0.95 | 23 |
 
+On real processes, with a router that SIGSTOP held for a fifth of the time, a fetch of 17.3 s took 17.9, 18.5 and 18.9 s (20.2, 20.4 and 20.5 s before).
+
 Catching up is a flag in the congestion report. As a rule of the sender it also applied after idle time, and in crowds it lowered the slowest face from 0.74 to 0.56 of the mean, with up to 12% drops.
 A sender seems late until it has received a higher rate, so start-up first counted as stalls. Shared links and buffers of 10 ms have no reserve, and keep 0.84 in the worst case.
 

@@ -34,3 +34,14 @@ console starts about one session per second.
 On a machine with a load above 200, the case failed in 8 of 8 concurrent runs, and with release 0.4.0 in 4 of 6. In one traced failure, the parent's uplink fell from 650 to 300 slices per second
 while a compiler ran on the same cores, and no slice was wasted. We have not found why the rate stayed low. That run limited the opening of
 further routers behind a saturated upstream to fetches of 64 MiB or more, so that rule is not the cause, and we did not keep the limit.
+
+We then traced the parent's controller beside busy loops, on two cores (real processes, one run per row).
+
+| Loops per core | Generations per second | Result |
+|---|---|---|
+| 20 | The whole uplink | Passed |
+| 80 | About two thirds of it, before and after the [reserve for stalls](../../clock-rate.md#stalls) | Before: one console timed out. After: passed, which one run cannot credit to the change |
+
+At 80 loops, the jitter was 30 to 80 ms and the target delay followed it. Single delays still reached 450 ms, and up to 64% of a window's packets were dropped, probably by the late emulator. The rate fell after each such event, and recovered in 2 to 8 s.
+A delay that lasts for several loops is a queue by every measure that a receiver has. In the simulator, stalls of 50 to 700 ms of one host or link, for a fifth of the time, cost a median of at most 5% beyond the time in which the sender or the link stands still
+(`congestion_benchmark stall-long`). We changed nothing for them.
