@@ -50,3 +50,14 @@ It also sends bytes that nobody has requested, so we did not keep it. Queries ev
 
 Coding wins 7 to 20% where consoles have equal rates and start together. Waiting to see whether they do costs the random graphs two points, and we pay that. Each evaluation now counts (consoles - 1)², towards a
 threshold of 8: two consoles get about 3 s to agree, and four diverge at once. The butterfly with a late console then keeps its coded shares in 6 of 6 seeds.
+
+## Results
+
+With that slower test, the 200 graphs have a mean of 82.9%, a median of 84.0%, a p90 of 70.2% and a worst graph of 54%. The goals of 85% and 70% are missed. The 147 graphs that we did not tune to went from a median of 83.3% to 84.8%.
+
+Old and new ran alternately on real processes, on three cores of a busy machine, with seeds 1 to 3. All runs were valid.
+
+| Copies from the origins | Before | After |
+|---|---|---|
+| Three cores with unequal origin links, and four edges | 1.17, 1.20, 1.17 | 1.13, 1.12, 1.11 |
+| Late readers of three releases, with a cache of a third ([cache-eviction.md](cache-eviction.md)) | 1.56, 1.56, 1.57 | 1.44, 1.45, 1.44 |

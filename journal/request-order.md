@@ -140,4 +140,5 @@ Old and new ran at the same time on two cores of a busy machine, with seeds 1 to
   router with two parents does not pull different generations through each.
 - **Three routers that consoles use in pairs** must each fetch two thirds of a content uncoded, where coded halves would do.
 - **A site without peer links** stores a release in every cache, because a console whose link is full uses one router.
-- A router does not group its waiting consoles, and the seven priorities of the consumer are unchanged.
+
+[neighbor-caches.md](neighbor-caches.md), [scarce-crowds.md](scarce-crowds.md) and [interest-deadlines.md](interest-deadlines.md) continue from here.

@@ -33,12 +33,28 @@ The testbed's ordered time, which has an unlimited uplink, is a second reference
 | An idle port | 300 | | | 1.03 | 1.52 | 4.3 |
 
 Equal shares land on the model, which checks it. At ten times the sizes and times, three of the cases had 0.79, 0.84 and 1.02, and worst consoles of 1.04, 1.13 and 1.48.
+At the full sizes of 15, 20 and 25 GB, with a cache of 20 GB, the case with the full port and uplink had 0.80, a worst console of 1.05, and 4.1 copies.
 
 **Waiting consoles need no grouping.** We had expected ordering to lose behind a full uplink. It does fetch up to 2.4 times as many copies, but only while the uplink has room: a console that waits for misses does not count as backlogged, so the
 router admits more. With the full uplink, the mean is 42.7 s ordered and 48.1 s with equal shares. An unlimited uplink would allow 35.6 s, which bounds what any grouping could gain.
 
 **Fast consoles behind a full uplink miss the goal of 1.25.** A slow console takes its part of each pass in runs, so it ends with a few long gaps, and fills them with misses of its own.
 These runs take turns with the shared passes. The model has it take every k-th generation, which a hard disk could not write.
+
+## Four thin uplinks and 24 consoles
+
+The fastest of 24 consoles behind four uplinks of 50 Mbit/s has a stretch of about 1.5, and that of 8 consoles 1.2. The uplinks are always full, but a quarter of what they carry is a second copy. Half of the first 3 s is.
+Later, consoles with a full link have only some routers open, and miss at one what a closed one has. Two routers also start on the same gap within the 250 ms that a set is old.
+
+| Change | Stretch of the fastest consoles, seeds 1 to 3 |
+|---|---|
+| None | 1.43, 1.62, 1.57 |
+| Every miss goes to the router's block with the highest hash, instead of following the console's cursor | 1.56 to over 1.63 |
+| A path keeps its scarce routers open, and reopens closed ones at once | 1.49, 1.48, 1.50 |
+| Both, and each block belongs to the router with the highest hash | 1.53, 1.47, 1.39 |
+
+On six seeds the means were 1.54 without a change, 1.52 for the third row and 1.49 for the last, which is within the noise, so we kept none. The consoles cannot agree on what only some of them see. A router that proposes
+the next miss itself, and learns from its consoles which runs its siblings read, could.
 
 ## The caches of a site without peer links
 

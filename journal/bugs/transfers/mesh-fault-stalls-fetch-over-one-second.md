@@ -17,3 +17,5 @@ Case: `mesh_fault_stalls_fetch_over_one_second`. It is open. A sweep of `RandomM
 | Twice the budget for an outage | Enabled at the restart, the longest gap of 1517 falls to 0.53 s | `RouterOutage` fails: consoles that lose their routers together send 1.59 times their steady packet rate, for a limit of 1.5 |
 
 The first would trade a short delay for a wrong version. The second would raise the load of every outage for 1 mesh in 2,000, and a loss burst has no maximum length.
+
+No rule of the consumer can close these gaps: in the first three it has nothing left to request, and in the last it has no session. After later changes, two of the four seeds still fail, with 1.37 and 2.15 s; we did not trace them again.
