@@ -58,3 +58,28 @@ Each row removes one change from a draft that had all of them, at a load of 1.15
 | The last consoles were 7% late beside old consoles | The limit of old consoles ended with the last wait, before the debts were repaid | It lasts while the port is full |
 | Nobody left a slowed port for 35 s | The only trial of an offer went to the served console, which declined | Waiting consoles get the trials first |
 | Behind aggregation links, 27% of the bytes came from other regions, instead of 17% | With few served consoles, a trial fills its link. And a console that returned was told to wait, so it stayed away | A trial counts for the refutation, and a console then returns even to a wait: 9% |
+| A port that fell to a twentieth dropped 12% of its packets, and still 7% with start rates | The router released all consoles, and took the first second for the new rate | A goodput below a third replaces the capacity, and the order continues: 2.1 to 2.6% |
+| A TCP console with a private link took 1.2 to 1.47 times its fair time | Its first second was limited, so it declared that rate, had laxity as soon as it grew, and waited | It has no limit until it declares, and is served for 6 s. A wider hysteresis for all consoles cost 1% of the mean |
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| Main job, seed 1, which also guided the design | 1.149 | 1.093 |
+| ... excess of slow service / of idle ports, s | 5.3 / 2.8 | 1.9 / 3.2 |
+| ... consoles of 130 to 300 Mbit/s | 1.51 | 1.26 |
+| Random crowds: median | 1.156 (seeds 1 to 16) | 1.108 (seeds 2001 to 2100, run once, after the last change) |
+| `crowd-four-ports.toml`, whose limit is 42.7 s | 43.8 s | 40.7 s; 40.6 s on real processes (one run) |
+
+The 28 seeds of the first table had a median of 1.092. They excluded crowds of more than 170 consoles, and the design was fitted to them.
+Of three tests that had been eased, two pass with their first limits again: a gain of 1.25 beside liars, and 27 s for trees. A dead router is noticed in up to 2.3 s, so that limit is 20 s, and not 19.
+
+## What stands in the way
+
+- **Short service.** The median is 1.085 below 6 times the ports, and 1.137 above. There a console is served for 3 to 6 s, and its first second of equal sharing weighs as much as all other losses.
+- **Faults:** 1.07 without, and 1.12 with them. A restarted router that makes no offers stays partly idle for 3 to 10 s.
+- **The p99 exceeds 1.20 in 10 seeds.** Nine have a load below 4 on 6 to 16 routers. The likely cause, not traced, is that waiting at two routers balances so few consoles badly.
+- **Idle ports** now cost the main job more than slow service does. Each router's first consoles find other regions only after 4 to 7 s.
+- **Aggregation links** have no order of their own. A waiting console that sees no queue is served, but that takes 3 s for each change.
+- **Fair queueing, and crowds with only TCP,** hide the rates of the links. A console would need a turn in which to measure its link.
+- **A client that overstates all its rates** takes a turn that it cannot fill, so attempts may fail. Only an overstated rate of one face is clamped.

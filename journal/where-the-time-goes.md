@@ -111,3 +111,22 @@ The rest is from the worst of the three new runs.
 **Conclusion.** The simulation predicted the mean within 1.3%. Machines are still mostly idle, and the last console is within 2% of its limit, so only the order can gain more:
 the goal for the mean is 1.10, and the better run is the one in which more of the waiting was in the order. Routers serve 2.1 Gbit/s per core here and 6.4 under a saturating load,
 so twelve lightly loaded routers remain the expensive case. At 0.62 Gbit/s per core, 480 TB would cost about 1,700 core-hours (extrapolated), against a goal of 900.
+
+## With start rates (`e01897cc`), simulated
+
+The same job, seed 1, once. [order-losses.md](order-losses.md) has the changes. No fetch failed.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| First arrival to last console | 171 s | 163 s | 1.05 |
+| Mean fetch | 59.5 s | 54.4 s | **1.093** |
+| p99 of `pooled_stretch` | | | 1.18 |
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 24 s | 66 s | 95 s | |
+| Half | 78 s | 125 s | 139 s | 48 / 86 s |
+| Installed | 93 s | 140 s | 171 s | 62 / 105 s |
+
+Up to the 90%, consoles received at the rate of their own links for 47% of their time, waited in the order for 43%, and were below their rate at a full port for **9%**. All else took 1.3%.
+Routers sent 1.087 bytes per content byte, 30% of the consoles' bytes came from other regions, and 12% crossed metered links. Six of the last seven were `dsl` consoles that arrived 56 s later than the mean.

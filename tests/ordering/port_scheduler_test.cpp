@@ -194,7 +194,7 @@ TEST(PortSchedulerTest, FalseDeclarationsDoNotDelayOtherConsoles) {
       crowd[index].honors_waits = false;
     }
     const Comparison result = compare_policies(crowd);
-    EXPECT_GT(result.mean_gain, 1.1) << "edit_index " << edit_index;
+    EXPECT_GT(result.mean_gain, 1.25) << "edit_index " << edit_index;
     EXPECT_LT(result.max_stretch, 1.1) << "edit_index " << edit_index;
   }
 }

@@ -67,7 +67,7 @@ SEEDED_TEST(OrderedServiceTest, EqualServiceFinishesAllTogether) {
 SEEDED_TEST(OrderedServiceTest, OrdersTrees) {
   const SimulatedRun run = simulate_crowd({.content = R"(, format = "tree")"});
   assert_fetches_succeed(run, "fair_stretch");
-  EXPECT_LT(get_mean_time_s(run), 30);
+  EXPECT_LT(get_mean_time_s(run), 27);
 }
 
 SEEDED_TEST(OrderedServiceTest, WaitingConsolesNoticeADeadRouter) {
@@ -75,8 +75,8 @@ SEEDED_TEST(OrderedServiceTest, WaitingConsolesNoticeADeadRouter) {
                                            .faults = R"({action = "crash", group = "edge", at_s = 12})",
                                            .expected_result = "success_or_unavailable"});
   ASSERT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
-  // The timeout starts when the router is silent, about 3 s after the crash.
-  ASSERT_LT(std::ranges::max(run.record.clients, {}, &ClientRecord::end_s).end_s, 21);
+  // The timeout starts when the router is silent, at most 3 s after the crash.
+  ASSERT_LT(std::ranges::max(run.record.clients, {}, &ClientRecord::end_s).end_s, 20);
 }
 
 SEEDED_TEST(OrderedServiceTest, WaitingConsolesLeaveADeadRouter) {
