@@ -53,8 +53,9 @@ Later, consoles with a full link have only some routers open, and miss at one wh
 | A path keeps its scarce routers open, and reopens closed ones at once | 1.49, 1.48, 1.50 |
 | Both, and each block belongs to the router with the highest hash | 1.53, 1.47, 1.39 |
 
-On six seeds the means were 1.54 without a change, 1.52 for the third row and 1.49 for the last, which is within the noise, so we kept none. The consoles cannot agree on what only some of them see. A router that proposes
-the next miss itself, and learns from its consoles which runs its siblings read, could.
+On six seeds the means were 1.54 without a change, 1.52 for the third row and 1.49 for the last, which is within the noise, so we kept none.
+When consoles with full links also opened all routers, and all kept 40% fewer misses, four seeds reached 1.33 to 1.39, but the other two 1.64 and over 1.69. So incomplete views are not the only cause.
+We have not tried a router that proposes the next miss itself.
 
 ## The caches of a site without peer links
 
