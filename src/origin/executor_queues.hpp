@@ -14,7 +14,10 @@ inline constexpr size_t kFirstTransferQueue = kScrubQueue + 1;
 inline constexpr size_t kQueuesPerTransferGroup = 3;
 inline constexpr size_t kTransferGroupCount = 2;
 
-inline constexpr size_t kOriginQueueCount =
+/// Verifies the generations of all transfers, which would otherwise take half of the network thread.
+inline constexpr size_t kGenerationVerificationQueue =
     kFirstTransferQueue + (kQueuesPerTransferGroup * kTransferGroupCount);
+
+inline constexpr size_t kOriginQueueCount = kGenerationVerificationQueue + 1;
 
 }  // namespace rankcast

@@ -19,6 +19,10 @@ constexpr Duration kRejectionTimeout = 1s;
 
 constexpr auto kIsExpired = [](const auto& pointer) { return pointer.expired(); };
 
+ExecutorQueues select_hash_queues(Executor& executor) {
+  return executor.get_core_count() > 1 ? ExecutorQueues{&executor, {kGenerationVerificationQueue}} : ExecutorQueues();
+}
+
 }  // namespace
 
 TransferManager::TransferManager(const OriginOptions& options, FaceTable& faces, RoutingAgent& routing,
@@ -27,7 +31,7 @@ TransferManager::TransferManager(const OriginOptions& options, FaceTable& faces,
       faces_(&faces),
       routing_(&routing),
       inventory_(&inventory),
-      consumer_(faces, *this, {}),
+      consumer_(faces, *this, {.hash_executor = select_hash_queues(executor)}),
       page_exchange_(routing, inventory, executor),
       context_{&store, &executor, &consumer_, &page_exchange_, faces.get_options().hooks.payload_mode},
       tasks_(executor) {}

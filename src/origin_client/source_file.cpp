@@ -1,5 +1,7 @@
 #include "origin_client/source_file.hpp"
 
+#include "wire/crc32c.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -43,24 +45,15 @@ Result<> read_exactly(const HashedSource& source, uint64_t offset, MutableByteSp
 
 Result<> HashedSource::read_generation(GenerationIndex index, MutableByteSpan destination) const {
   const ContentLayout layout(status.size_bytes);
-  const auto get_page = [&](GenerationIndex page_index) {
-    return ByteSpan(tree.pages[page_index - layout.get_data_generation_count()]);
-  };
   if (layout.is_hash_page(index)) {
-    std::ranges::copy(get_page(index), destination.begin());
+    std::ranges::copy(tree.pages[index - layout.get_data_generation_count()], destination.begin());
     return {};
   }
   RANKCAST_RETURN_IF_ERROR(read_exactly(*this, uint64_t{index} * kGenerationBytes, destination));
   const Result<FileStatus> current_status = file->get_status();
   RANKCAST_RETURN_IF_ERROR(current_status);
-  const std::optional<HashLocation> location = layout.get_hash_location(index);
-  const ByteSpan expected_hash =
-      location ? get_page(location->page_index).subspan(location->slot_index * kDigestBytes, kDigestBytes)
-               : tree.root;
-  if (current_status->size_bytes != status.size_bytes ||
-      !std::ranges::equal(compute_sha256(destination), expected_hash)) {
+  if (current_status->size_bytes != status.size_bytes || compute_crc32c(destination, 0) != checksums[index])
     return make_change_error(path);
-  }
   return {};
 }
 
@@ -93,9 +86,16 @@ void SourceHasher::read_chunk(const std::shared_ptr<Bytes>& chunk) {
 
 void SourceHasher::hash_generations(const std::shared_ptr<Bytes>& chunk) {
   tasks_.submit_task(
-      kGenerationHashQueue, [chunk] { return compute_generation_hashes(*chunk); },
-      [this, chunk](TimePoint /*now*/, const std::vector<Digest>& hashes) {
-        generation_hashes_.insert(generation_hashes_.end(), hashes.begin(), hashes.end());
+      kGenerationHashQueue,
+      [chunk] {
+        std::vector<uint32_t> checksums;
+        for (ByteSpan bytes = *chunk; !bytes.empty(); bytes = bytes.subspan(std::min(bytes.size(), kGenerationBytes)))
+          checksums.push_back(compute_crc32c(bytes.first(std::min(bytes.size(), kGenerationBytes)), 0));
+        return std::pair(compute_generation_hashes(*chunk), checksums);
+      },
+      [this, chunk](TimePoint /*now*/, const auto& result) {
+        std::ranges::copy(result.first, std::back_inserter(generation_hashes_));
+        std::ranges::copy(result.second, std::back_inserter(source_->checksums));
         hash_content(chunk);
       });
 }

@@ -1,4 +1,4 @@
-// The file that a publisher offers: hashes it, and then detects every change to the bytes that it serves.
+// The file that a publisher offers: hashes it, and then detects a change to the bytes that it serves.
 #pragma once
 
 #include "base/file_system.hpp"
@@ -7,13 +7,16 @@
 
 namespace rankcast {
 
-/// Immutable. Several threads may use it at once. It occupies 32 bytes per generation.
+/// Immutable. Several threads may use it at once. It occupies 36 bytes per generation.
 struct HashedSource {
   std::filesystem::path path;
   std::shared_ptr<File> file;
   FileStatus status;
   Digest content_hash{};
   HashTree tree;
+
+  /// The CRC-32C of each data generation. It only has to name the cause of a change, because origins verify the hashes.
+  std::vector<uint32_t> checksums;
 
   /// Fills `destination`, which has the size of the generation or hash page. Fails if the file has changed.
   [[nodiscard]] Result<> read_generation(GenerationIndex index, MutableByteSpan destination) const;
