@@ -1,6 +1,7 @@
 #include "update/download/staged_pieces.hpp"
 
 #include <numeric>
+#include <utility>
 
 #include "base/sha256_batch.hpp"
 #include "wire/packet_protection.hpp"
@@ -65,14 +66,9 @@ void StagedPieces::finish_piece(File& file, PieceIndex index) {
 }
 
 std::vector<PieceIndex> StagedPieces::take_written_pieces() {
-  std::vector<PieceIndex> indexes;
-  {
-    const std::scoped_lock lock(written_pieces_mutex_);
-    indexes.swap(written_pieces_);
-    written_piece_count_ = 0;
-  }
-  std::ranges::sort(indexes);
-  return indexes;
+  const std::scoped_lock lock(written_pieces_mutex_);
+  written_piece_count_ = 0;
+  return std::exchange(written_pieces_, {});
 }
 
 Result<> StagedPieces::store_pieces(std::span<const ByteSpan> pieces, DataOrigin origin) {

@@ -38,7 +38,7 @@ class StagedPieces {
   /// Fails if a piece is then complete and does not match its hash.
   Result<> store_range(DataOrigin origin, uint64_t stream_offset, ByteSpan bytes);
 
-  /// Returns the sorted pieces that have been written completely since the previous call. It is thread-safe.
+  /// Returns the pieces that have been written completely since the previous call. It is thread-safe.
   std::vector<PieceIndex> take_written_pieces();
   [[nodiscard]] size_t get_written_piece_count() const { return written_piece_count_; }
 

@@ -8,6 +8,9 @@ namespace {
 /// A hard disk writes this many in the time of ten seeks.
 constexpr size_t kPiecesPerWriteback = 8;
 
+/// The threads finish their batches out of order. The last pieces wait for those that precede them.
+constexpr size_t kReorderedPieceCount = 4 * kReadBatchBytes / kPieceBytes;
+
 std::vector<LocalRange> split_into_pieces(std::span<const LocalRange> ranges) {
   std::vector<LocalRange> pieces;
   for (const auto& [entry_index, range] : ranges) {
@@ -90,30 +93,34 @@ void StagingFlusher::advance_flush(TimePoint now, const std::function<void()>& s
   } else if (staged_->get_written_piece_count() >= kPiecesPerWriteback &&
              !std::exchange(is_writeback_queued_, true)) {
     tasks_->run_task(
-        DiskQueue::kDevice, [this] { return Result<>().map([this] { start_writeback(); }); },
+        DiskQueue::kDevice,
+        [this] { return Result<>().map([this] { start_writeback(kReorderedPieceCount); }); },
         [this](TimePoint /*now*/) { is_writeback_queued_ = false; });
   }
 }
 
 // It takes all that has been written by now, so the slower the disk is, the longer its runs are. Short pieces
 // are left to the next sync, which writes many files in one pass.
-void StagingFlusher::start_writeback() {
-  const TreeEntry* open_entry = nullptr;
-  std::shared_ptr<File> file;
+void StagingFlusher::start_writeback(size_t delayed_count) {
   for (const PieceIndex index : staged_->take_written_pieces()) {
     const TreeEntry& entry = files_->get_piece_entry(index);
     --missing_counts_.at(&entry);
     unsynced_entries_.insert(&entry);
-    const ByteRange range = files_->get_piece_range(index);
-    if (range.size_bytes < kPieceBytes) continue;
+    if (files_->get_piece_range(index).size_bytes == kPieceBytes) dirty_pieces_.insert(index);
+  }
+  const TreeEntry* open_entry = nullptr;
+  std::shared_ptr<File> file;
+  while (dirty_pieces_.size() > delayed_count) {
+    const PieceIndex index = dirty_pieces_.extract(dirty_pieces_.begin()).value();
+    const TreeEntry& entry = files_->get_piece_entry(index);
     if (std::exchange(open_entry, &entry) != &entry)
       file = installation_->open_staged_file(entry).value_or(nullptr);
-    if (file) file->start_writeback(range.offset - entry.range.offset, kPieceBytes);
+    if (file) file->start_writeback(uint64_t{index - entry.first_piece_index} * kPieceBytes, kPieceBytes);
   }
 }
 
 Result<EntryList> StagingFlusher::sync_written_files() {
-  start_writeback();
+  start_writeback(0);
   const EntryList entries(unsynced_entries_.begin(), unsynced_entries_.end());
   unsynced_entries_.clear();
   EntryList complete_entries;
@@ -130,7 +137,7 @@ Result<EntryList> StagingFlusher::sync_written_files() {
 void StagingFlusher::finish_flush(DiskTasks::Completion completion) {
   completion_ = std::move(completion);
   const auto seal_files = [this] {
-    start_writeback();
+    start_writeback(0);
     EntryList entries;
     for (const auto& [entry, missing_count] : missing_counts_) entries.push_back(entry);
     return installation_->seal_staged_files(entries).map([&] { return entries; });

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "update/download/staged_pieces.hpp"
 #include "update/outputs/installation.hpp"
@@ -31,7 +32,7 @@ class StagingFlusher {
  private:
   Result<> adopt_pieces(std::span<const LocalRange> pieces) const;
   void count_missing_pieces(const EntryList& prepared_entries);
-  void start_writeback();
+  void start_writeback(size_t delayed_count);
 
   /// Returns the files that it has sealed.
   Result<EntryList> sync_written_files();
@@ -56,6 +57,7 @@ class StagingFlusher {
   /// For each staged file that has not been passed to a read-back, the pieces that are not yet written.
   std::map<const TreeEntry*, size_t> missing_counts_;
   std::set<const TreeEntry*> unsynced_entries_;
+  std::set<PieceIndex> dirty_pieces_;  ///< Of full size, and without a writeback so far.
 };
 
 }  // namespace rankcast
