@@ -146,6 +146,8 @@ struct Progress {
   /// The part of `download_bytes` that has arrived. In an update, it shows the progress of
   /// Phase::kDownloading better than `verified_bytes` does.
   std::uint64_t downloaded_bytes = 0;
+
+  bool is_queued = false;  ///< Its Queue has paused the fetch for another one.
 };
 
 /// A router whose port is full serves a few fetches at their full rate, while the others wait.
@@ -257,6 +259,25 @@ std::vector<InstalledComponent> list_installed_components(const std::filesystem:
 /// kMismatch if a fetch must repair the output first.
 Outcome uninstall_component(const std::filesystem::path& output_path, const std::string& name);
 
+class __attribute__((visibility("hidden"))) FetchQueue;
+
+/// Runs several fetches under one rate limit, and with one budget for each Path::label. One of them downloads
+/// at a time: that with the highest Options::priority, and among those the oldest. The others are paused,
+/// unless they verify, commit or wait for a release. A change takes effect within about 200 ms. It is
+/// thread-safe, its copies share their state, and it may be destroyed before its fetches.
+class Queue {
+ public:
+  Queue();
+
+  /// nullopt removes the limit. A fetch's own limit applies too. Throws Exception for a value below the
+  /// minimum.
+  void set_rate_limit(std::optional<double> rate_limit_bps);
+
+ private:
+  friend class Fetch;
+  std::shared_ptr<FetchQueue> state_;
+};
+
 struct Options {
   std::string name;  ///< NAME, NAME@CONTENT_ID or a channel.
   std::filesystem::path output_path;
@@ -302,6 +323,9 @@ struct Options {
   /// modification time of their last verification. Status::kOk then does not vouch for those: a failing disk,
   /// or a program that restores the time, can have changed them.
   bool trusts_unchanged_files = false;
+
+  std::optional<Queue> queue;
+  int priority = 0;  ///< In `queue`.
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;
@@ -341,6 +365,9 @@ class Fetch {
 
   /// nullopt removes the limit. Throws Exception for a value below the minimum.
   void set_rate_limit(std::optional<double> rate_limit_bps);
+
+  /// Replaces Options::priority.
+  void set_priority(int priority);
 
   /// In the background, the fetch uses only the capacity that other traffic leaves on its links.
   void set_background(bool is_background);

@@ -120,6 +120,8 @@ typedef struct rankcast_fetch_state {
   uint64_t disk_bytes;
 } rankcast_fetch_state;
 
+typedef struct rankcast_queue rankcast_queue;
+
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
 typedef struct rankcast_options {
   size_t struct_size; /* Lets later releases append fields. */
@@ -153,6 +155,8 @@ typedef struct rankcast_options {
 
   bool keeps_later_version;
   bool trusts_unchanged_files;
+  int priority;
+  const rankcast_queue* queue;
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -213,6 +217,20 @@ rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const
 
 /* Closes the client's idle connections. Its running fetches continue. NULL is ignored. */
 void rankcast_destroy_client(rankcast_client* client);
+
+/* The fetches of a queue download one at a time, under one rate limit and with common budgets. Sets *queue to
+ * NULL on an error. */
+rankcast_status rankcast_create_queue(rankcast_queue** queue);
+
+/* 0 removes the limit. */
+rankcast_status rankcast_set_queue_rate_limit(rankcast_queue* queue, double rate_limit_bps);
+rankcast_status rankcast_set_priority(rankcast_fetch* fetch, int priority);
+
+/* Returns Progress::is_queued, or false for NULL. */
+bool rankcast_is_fetch_queued(const rankcast_fetch* fetch);
+
+/* Its fetches continue in their order. NULL is ignored. */
+void rankcast_destroy_queue(rankcast_queue* queue);
 
 /* Cancels the fetch if it still runs, and waits for its callbacks. NULL is ignored. */
 void rankcast_destroy_fetch(rankcast_fetch* fetch);

@@ -129,6 +129,10 @@ void FetchNode::set_path_routers(PathIndex index, const std::vector<NetworkPath>
   connection_->get_paths().set_routers(index, routers, std::move(error_message));
 }
 
+void FetchNode::charge_budget(PathIndex index, uint64_t size_bytes) {
+  connection_->get_paths().charge_budget(index, size_bytes);
+}
+
 void FetchNode::pause_fetch() { connection_->get_paths().pause_paths(); }
 
 void FetchNode::resume_fetch() { connection_->get_paths().resume_paths(); }

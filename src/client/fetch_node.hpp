@@ -34,6 +34,9 @@ class FetchNode final : public Node {
   void set_rate_limit(std::optional<double> rate_limit_bps);
   void set_background(bool is_background);
 
+  /// Counts the traffic of another fetch against the budget of the path.
+  void charge_budget(PathIndex index, uint64_t size_bytes);
+
   /// Replaces the routers to which a path was referred. It prefers them to those that it lists later.
   void set_remembered_routers(PathIndex index, uint16_t socket_index,
                               const std::vector<SocketAddress>& routers);

@@ -42,8 +42,9 @@ struct PathStatistics {
   bool uses_tcp = false;
   uint64_t bytes_received = 0;  ///< UDP or TLS payload.
   uint64_t bytes_sent = 0;
-  bool is_stalled = false;  ///< The fetch needs the path, but receives no innovative slices from it.
-  Duration max_rtt{};       ///< Of its open faces.
+  bool is_stalled = false;     ///< The fetch needs the path, but receives no innovative slices from it.
+  Duration max_rtt{};          ///< Of its open faces.
+  uint64_t charged_bytes = 0;  ///< What counts against PathOptions::budget_bytes.
 };
 
 }  // namespace rankcast

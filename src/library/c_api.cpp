@@ -11,6 +11,8 @@
 
 struct rankcast_client : rankcast::client::Client {};
 
+struct rankcast_queue : rankcast::client::Queue {};
+
 struct rankcast_fetch : rankcast::client::Fetch {
   using Fetch::Fetch;
 
@@ -147,6 +149,8 @@ Options convert_options(const rankcast_options* given_options) {
   assign_list(options.path_labels, "path_labels", converted.paths, &Path::label);
   converted.keeps_later_version = options.keeps_later_version;
   converted.trusts_unchanged_files = options.trusts_unchanged_files;
+  converted.priority = options.priority;
+  if (options.queue != nullptr) converted.queue = *options.queue;
   if (options.max_memory_bytes != 0) converted.max_memory_bytes = options.max_memory_bytes;
   if (options.timeout_s != 0) converted.timeout = std::chrono::duration<double>(options.timeout_s);
   if (options.window_limit_bytes != 0) converted.window_limit_bytes = options.window_limit_bytes;
@@ -244,6 +248,30 @@ rankcast_status rankcast_start_client_fetch(const rankcast_client* client, const
 }
 
 void rankcast_destroy_client(rankcast_client* client) { delete client; }
+
+rankcast_status rankcast_create_queue(rankcast_queue** queue) {
+  return catch_errors([&] {
+    *check_pointer(queue, "queue") = nullptr;
+    *queue = new rankcast_queue();
+  });
+}
+
+rankcast_status rankcast_set_queue_rate_limit(rankcast_queue* queue, double rate_limit_bps) {
+  return catch_errors(
+      [&] { check_pointer(queue, "queue")->set_rate_limit(client::convert_rate_limit(rate_limit_bps)); });
+}
+
+rankcast_status rankcast_set_priority(rankcast_fetch* fetch, int priority) {
+  return catch_errors([&] { check_pointer(fetch, "fetch")->set_priority(priority); });
+}
+
+bool rankcast_is_fetch_queued(const rankcast_fetch* fetch) {
+  bool is_queued = false;
+  catch_errors([&] { is_queued = check_pointer(fetch, "fetch")->get_progress().is_queued; });
+  return is_queued;
+}
+
+void rankcast_destroy_queue(rankcast_queue* queue) { delete queue; }
 
 void rankcast_destroy_fetch(rankcast_fetch* fetch) { delete fetch; }
 

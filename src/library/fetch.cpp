@@ -8,6 +8,7 @@
 #include "library/fetch_session.hpp"
 #include "library/interface_paths.hpp"
 #include "library/path_syntax.hpp"
+#include "library/transfer_control.hpp"
 #include "runtime/exception_text.hpp"
 
 namespace rankcast::client {
@@ -41,13 +42,15 @@ class Fetch::Implementation {
       : options_(std::move(options)),
         interface_paths_(options_.paths, [] { return get_platform().list_network_interfaces(); }),
         pool_(pool),
+        control_(options_.queue ? options_.queue->state_ : nullptr, options_),
         path_count_(options_.paths.size()) {
     validate_path_count(path_count_);
     std::ranges::for_each(options_.paths, validate_path);
     connection_ = pool ? pool->take_connection(options_.paths) : std::make_unique<Connection>(options_.paths);
     session_ =
         std::make_shared<FetchSession>(*connection_, options_, pool ? ConnectionPool::kKeepAliveTime : 0s);
-    progress_ = session_->get_progress();
+    apply_settings();
+    progress_ = get_session_progress();
     thread_ = get_platform().start_thread("rankcast-fetch", [this] { run_thread(); });
   }
 
@@ -62,8 +65,11 @@ class Fetch::Implementation {
     });
   }
 
-  void set_paused(bool is_paused) {
-    post_command([this, is_paused](Connection& /*connection*/) { session_->set_paused(is_paused); });
+  void post_setting(std::function<void(TransferControl&)> change_setting) {
+    post_command([this, change_setting = std::move(change_setting)](Connection& /*connection*/) {
+      change_setting(control_);
+      apply_settings();
+    });
   }
 
   /// Allocates nothing, because the destructor calls it.
@@ -96,8 +102,10 @@ class Fetch::Implementation {
     try {
       outcome = session_->run_fetch(is_cancel_requested_, [this] {
         follow_interfaces();
+        apply_settings();
         publish_progress();
       });
+      control_.share_budgets(connection_->get_node());
       publish_progress();
     } catch (const std::exception&) {
       exception = std::current_exception();
@@ -112,6 +120,7 @@ class Fetch::Implementation {
     std::unique_lock lock(connection_mutex_);
     std::unique_ptr<Connection> connection = std::move(connection_);
     lock.unlock();
+    control_.leave_queue();
     session_.reset();
     const std::shared_ptr<ConnectionPool> pool = pool_.lock();
     if (pool && is_successful) pool->return_connection(std::move(connection));
@@ -129,8 +138,16 @@ class Fetch::Implementation {
                                         kIntervalPerCheckDuration * (get_current_time() - start_time));
   }
 
+  void apply_settings() { control_.apply_settings(*session_, connection_->get_node()); }
+
+  [[nodiscard]] Progress get_session_progress() const {
+    Progress progress = session_->get_progress();
+    progress.is_queued = control_.is_queued();
+    return progress;
+  }
+
   void publish_progress() {
-    const Progress progress = session_->get_progress();
+    const Progress progress = get_session_progress();
     {
       const std::scoped_lock lock(mutex_);
       progress_ = progress;
@@ -144,6 +161,7 @@ class Fetch::Implementation {
   InterfacePaths interface_paths_;
   TimePoint interface_check_time_;
   std::weak_ptr<ConnectionPool> pool_;
+  TransferControl control_;
   std::mutex connection_mutex_;
   std::unique_ptr<Connection> connection_;  ///< Null after the fetch has ended.
   std::shared_ptr<FetchSession> session_;
@@ -163,6 +181,13 @@ Client::Client()
     : pool_(new ConnectionPool, [process_id = get_platform().get_process_id()](const ConnectionPool* pool) {
         if (process_id == get_platform().get_process_id()) delete pool;  // See ~Fetch().
       }) {}
+
+Queue::Queue() : state_(std::make_shared<FetchQueue>()) {}
+
+void Queue::set_rate_limit(std::optional<double> rate_limit_bps) {
+  validate_rate_limit(rate_limit_bps);
+  state_->set_rate_limit(rate_limit_bps);
+}
 
 Fetch::Fetch(Options options) : Fetch(nullptr, std::move(options)) {}
 
@@ -190,18 +215,24 @@ void Fetch::remove_path(size_t index) { implementation_->remove_path(index); }
 
 void Fetch::set_rate_limit(std::optional<double> rate_limit_bps) {
   validate_rate_limit(rate_limit_bps);
-  implementation_->post_command(
-      [rate_limit_bps](Connection& connection) { connection.get_node().set_rate_limit(rate_limit_bps); });
+  implementation_->post_setting(
+      [rate_limit_bps](TransferControl& control) { control.set_rate_limit(rate_limit_bps); });
 }
+
+void Fetch::set_priority(int priority) { implementation_->control_.set_priority(priority); }
 
 void Fetch::set_background(bool is_background) {
   implementation_->post_command(
       [is_background](Connection& connection) { connection.get_node().set_background(is_background); });
 }
 
-void Fetch::pause_transfer() { implementation_->set_paused(true); }
+void Fetch::pause_transfer() {
+  implementation_->post_setting([](TransferControl& control) { control.set_paused(true); });
+}
 
-void Fetch::resume_transfer() { implementation_->set_paused(false); }
+void Fetch::resume_transfer() {
+  implementation_->post_setting([](TransferControl& control) { control.set_paused(false); });
+}
 
 void Fetch::cancel_transfer() { implementation_->request_cancellation(); }
 

@@ -12,9 +12,7 @@
 namespace rankcast::client {
 namespace {
 
-/// Below ten packets per second, a working path cannot be distinguished from a stalled one.
 constexpr uint64_t kMinWindowLimitBytes = 1 << 20;
-constexpr double kMinRateLimitBps = 100'000;
 
 TrustStore load_trusted_keys(const Options& options) {
   check_argument(!options.trusted_keys.empty() || !options.trusted_key_files.empty(),

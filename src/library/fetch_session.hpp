@@ -12,6 +12,9 @@
 
 namespace rankcast::client {
 
+/// Below ten packets per second, a working path cannot be distinguished from a stalled one.
+inline constexpr double kMinRateLimitBps = 100'000;
+
 /// Throws Exception.
 void validate_rate_limit(std::optional<double> rate_limit_bps);
 

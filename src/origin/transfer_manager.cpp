@@ -20,7 +20,8 @@ constexpr Duration kRejectionTimeout = 1s;
 constexpr auto kIsExpired = [](const auto& pointer) { return pointer.expired(); };
 
 ExecutorQueues select_hash_queues(Executor& executor) {
-  return executor.get_core_count() > 1 ? ExecutorQueues{&executor, {kGenerationVerificationQueue}} : ExecutorQueues();
+  return executor.get_core_count() > 1 ? ExecutorQueues{&executor, {kGenerationVerificationQueue}}
+                                       : ExecutorQueues();
 }
 
 }  // namespace

@@ -89,7 +89,8 @@ void SourceHasher::hash_generations(const std::shared_ptr<Bytes>& chunk) {
       kGenerationHashQueue,
       [chunk] {
         std::vector<uint32_t> checksums;
-        for (ByteSpan bytes = *chunk; !bytes.empty(); bytes = bytes.subspan(std::min(bytes.size(), kGenerationBytes)))
+        for (ByteSpan bytes = *chunk; !bytes.empty();
+             bytes = bytes.subspan(std::min(bytes.size(), kGenerationBytes)))
           checksums.push_back(compute_crc32c(bytes.first(std::min(bytes.size(), kGenerationBytes)), 0));
         return std::pair(compute_generation_hashes(*chunk), checksums);
       },

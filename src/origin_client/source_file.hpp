@@ -15,7 +15,8 @@ struct HashedSource {
   Digest content_hash{};
   HashTree tree;
 
-  /// The CRC-32C of each data generation. It only has to name the cause of a change, because origins verify the hashes.
+  /// The CRC-32C of each data generation. It only has to name the cause of a change, because origins verify
+  /// the hashes.
   std::vector<uint32_t> checksums;
 
   /// Fills `destination`, which has the size of the generation or hash page. Fails if the file has changed.

@@ -224,6 +224,71 @@ TEST_F(LibraryTest, ReplacesPathWhilePaused) {
   EXPECT_TRUE(is_output_correct());
 }
 
+TEST_F(LibraryTest, QueueRunsOneFetchAtATimeInTheOrderOfTheirPriorities) {
+  options.paths = {parse_path(address)};
+  options.queue.emplace().set_rate_limit(100'000);  // No fetch can end at this rate.
+  std::vector<std::unique_ptr<Fetch>> fetches;
+  std::mutex mutex;
+  std::vector<int> start_order;
+  for (int index = 0; index < 3; ++index) {
+    options.output_path += "-next";
+    options.on_progress = [&, index](const Progress& progress) {
+      const std::scoped_lock lock(mutex);
+      if (progress.paths[0].bytes_sent > 0 && std::ranges::count(start_order, index) == 0)
+        start_order.push_back(index);
+    };
+    fetches.push_back(std::make_unique<Fetch>(options));
+  }
+  const auto wait_until_active = [&](size_t active_index) {
+    wait_until([&] {
+      return std::ranges::all_of(fetches, [&](const auto& fetch) {
+        return (fetch->get_progress().paths[0].state == PathState::kActive) ==
+               (fetch == fetches[active_index]);
+      });
+    });
+  };
+  wait_until_active(0);
+  EXPECT_TRUE(fetches[2]->get_progress().is_queued);
+  fetches[2]->set_priority(1);
+  wait_until_active(2);
+  EXPECT_TRUE(fetches[0]->get_progress().is_queued);
+  fetches[2]->pause_transfer();
+  wait_until_active(0);
+  EXPECT_FALSE(fetches[2]->get_progress().is_queued);
+  fetches[2]->resume_transfer();
+  wait_until_active(2);
+  EXPECT_LT(fetches[2]->get_progress().verified_bytes, content.size());
+
+  options.queue->set_rate_limit(std::nullopt);
+  options.queue.reset();
+  for (const auto& fetch : fetches) EXPECT_EQ(fetch->wait_for_outcome().message, "");
+  EXPECT_THAT(start_order, testing::ElementsAre(0, 2, 1));
+  EXPECT_TRUE(is_output_correct());
+}
+
+TEST_F(LibraryTest, FetchesOfACQueueShareTheBudgetOfTheirPath) {
+  address += ",budget=5MB";
+  rankcast_queue* queue = nullptr;
+  ASSERT_EQ(rankcast_create_queue(&queue), RANKCAST_OK);
+  EXPECT_EQ(rankcast_set_queue_rate_limit(queue, 1), RANKCAST_INVALID_ARGUMENT);
+  rankcast_options c_options = make_c_options(RANKCAST_MODE_MEMORY);
+  c_options.queue = queue;
+  std::array<rankcast_fetch*, 2> fetches{};
+  for (rankcast_fetch*& fetch : fetches) ASSERT_EQ(rankcast_start_fetch(&c_options, &fetch), RANKCAST_OK);
+  rankcast_destroy_queue(queue);
+  EXPECT_EQ(rankcast_wait_for_fetch(fetches[0], -1), RANKCAST_OK);
+  std::array<rankcast_path_progress, 2> paths{};
+  wait_until([&] {
+    for (size_t index = 0; index < fetches.size(); ++index)
+      rankcast_get_path_progress(fetches.at(index), 0, &paths.at(index));
+    return paths[1].state == RANKCAST_PATH_BUDGET_EXHAUSTED;
+  });
+  EXPECT_FALSE(rankcast_is_fetch_queued(fetches[1]));
+  EXPECT_GT(paths[1].bytes_received, 0);
+  EXPECT_LT(paths[0].bytes_received + paths[1].bytes_received, 5'000'000);
+  std::ranges::for_each(fetches, rankcast_destroy_fetch);
+}
+
 TEST_F(LibraryTest, DestructorCancelsAndRemovesEmptyStaging) {
   Status status = Status::kOk;
   options.on_outcome = [&](const Outcome& outcome) { status = outcome.status; };
