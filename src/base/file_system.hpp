@@ -69,6 +69,10 @@ class File {
   /// Starts writing a range to disk so that a later sync_data() is short. It guarantees nothing.
   virtual void start_writeback(uint64_t offset, uint64_t size_bytes) = 0;
 
+  /// Hints that the file is about to get `size_bytes`, so that find_device_offset() works before its
+  /// writeback.
+  virtual void announce_size(uint64_t /*size_bytes*/) {}
+
   /// Reads a range into the page cache, or starts that, so that the order of the calls is that of the disk's
   /// requests. It guarantees nothing.
   virtual void load_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}

@@ -61,18 +61,18 @@ bool is_known_file_system(int descriptor) {
          std::ranges::count(kKnownFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0;
 }
 
-bool is_fuse_file(int descriptor) {
-  // A driver can scan its allocation table for each fstatfs().
+bool has_file_system_type(int descriptor, uint32_t type) {
+  // A FUSE driver can scan its allocation table for each fstatfs().
   thread_local std::optional<dev_t> last_device;
-  thread_local bool is_fuse = false;
+  thread_local uint32_t last_type = 0;
   struct stat status = {};
   if (::fstat(descriptor, &status) != 0) return false;
   if (last_device != status.st_dev) {
     struct statfs volume = {};
-    is_fuse = ::fstatfs(descriptor, &volume) == 0 && volume.f_type == FUSE_SUPER_MAGIC;
+    last_type = ::fstatfs(descriptor, &volume) == 0 ? static_cast<uint32_t>(volume.f_type) : 0;
     last_device = status.st_dev;
   }
-  return is_fuse;
+  return last_type == type;
 }
 
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
@@ -203,9 +203,15 @@ class PosixFile final : public File {
                       SYNC_FILE_RANGE_WRITE);
   }
 
+  /// Only ext4 was measured. Btrfs would no longer compress the file.
+  void announce_size(uint64_t size_bytes) override {
+    if (has_file_system_type(descriptor_.get(), EXT4_SUPER_MAGIC))
+      ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes));
+  }
+
   void load_range(uint64_t offset, uint64_t size_bytes) override {
     // The next open() of a FUSE file drops its pages.
-    if (is_fuse_file(descriptor_.get())) return;
+    if (has_file_system_type(descriptor_.get(), FUSE_SUPER_MAGIC)) return;
     for (const uint64_t end = offset + size_bytes; offset < end; offset += kLoadedBlockBytes) {
       posix_fadvise(descriptor_.get(), static_cast<off_t>(offset),
                     static_cast<off_t>(std::min(kLoadedBlockBytes, end - offset)), POSIX_FADV_WILLNEED);
@@ -294,7 +300,7 @@ Result<std::shared_ptr<File>> open_posix_file(const PathPinner& pinner, const Pa
   }));
   if (!descriptor.is_valid()) return make_file_error("open", path);
   // FUSE caches each spelling of a name separately, and keeps its pages after a write through another one.
-  if (mode == OpenMode::kRead && is_fuse_file(descriptor.get()))
+  if (mode == OpenMode::kRead && has_file_system_type(descriptor.get(), FUSE_SUPER_MAGIC))
     posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
   auto file = std::make_shared<PosixFile>(std::move(descriptor), path, sync_support);
   if (mode == OpenMode::kReadUncached) file->bypass_page_cache();

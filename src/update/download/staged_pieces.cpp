@@ -53,6 +53,8 @@ Result<std::shared_ptr<File>> StagedPieces::write_part(PieceIndex index, uint64_
   const TreeEntry& entry = files_->get_piece_entry(index);
   auto file = open_staged_file_(entry);
   RANKCAST_RETURN_IF_ERROR(file);
+  if (stream_offset == entry.range.offset && entry.range.size_bytes >= kMinAnnouncedFileBytes)
+    (*file)->announce_size(entry.range.size_bytes);
   RANKCAST_RETURN_IF_ERROR((*file)->write_at(stream_offset - entry.range.offset, bytes));
   return file;
 }

@@ -10,6 +10,10 @@
 
 namespace rankcast {
 
+/// ext4 packs smaller files in the order of their writeback, and puts each other one into any hole that fits
+/// it.
+inline constexpr uint64_t kMinAnnouncedFileBytes = uint64_t{64} << 10;
+
 enum class DataOrigin : uint8_t { kDisk, kNetwork };
 
 /// The methods that store data may run concurrently, but store_pieces() not with store_range().

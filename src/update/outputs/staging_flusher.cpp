@@ -7,6 +7,7 @@ namespace {
 
 /// A hard disk writes this many in the time of ten seeks.
 constexpr size_t kPiecesPerWriteback = 8;
+constexpr uint64_t kMinStreamedFileBytes = kPiecesPerWriteback * kPieceBytes;
 
 /// The threads finish their batches out of order. The last pieces wait for those that precede them.
 constexpr size_t kReorderedPieceCount = 4 * kReadBatchBytes / kPieceBytes;
@@ -99,14 +100,14 @@ void StagingFlusher::advance_flush(TimePoint now, const std::function<void()>& s
   }
 }
 
-// It takes all that has been written by now, so the slower the disk is, the longer its runs are. Short pieces
-// are left to the next sync, which writes many files in one pass.
+// It takes all that has been written by now, so the slower the disk is, the longer its runs are. Smaller
+// files are left to the next sync, which has many of them to sort.
 void StagingFlusher::start_writeback(size_t delayed_count) {
   for (const PieceIndex index : staged_->take_written_pieces()) {
     const TreeEntry& entry = files_->get_piece_entry(index);
     --missing_counts_.at(&entry);
     unsynced_entries_.insert(&entry);
-    if (files_->get_piece_range(index).size_bytes == kPieceBytes) dirty_pieces_.insert(index);
+    if (entry.range.size_bytes >= kMinStreamedFileBytes) dirty_pieces_.insert(index);
   }
   const TreeEntry* open_entry = nullptr;
   std::shared_ptr<File> file;
@@ -119,10 +120,27 @@ void StagingFlusher::start_writeback(size_t delayed_count) {
   }
 }
 
-Result<EntryList> StagingFlusher::sync_written_files() {
+EntryList StagingFlusher::write_back_all_files() {
   start_writeback(0);
-  const EntryList entries(unsynced_entries_.begin(), unsynced_entries_.end());
+  EntryList entries(unsynced_entries_.begin(), unsynced_entries_.end());
   unsynced_entries_.clear();
+  std::vector<std::pair<uint64_t, const TreeEntry*>> located_entries;
+  for (const TreeEntry* entry : entries) {
+    if (entry->range.size_bytes < kMinAnnouncedFileBytes || entry->range.size_bytes >= kMinStreamedFileBytes)
+      continue;
+    if (const auto file = installation_->open_staged_file(*entry))
+      located_entries.emplace_back((*file)->find_device_offset().value_or(0), entry);
+  }
+  std::ranges::sort(located_entries);
+  for (const auto& [device_offset, entry] : located_entries) {
+    if (const auto file = installation_->open_staged_file(*entry))
+      (*file)->start_writeback(0, entry->range.size_bytes);
+  }
+  return entries;
+}
+
+Result<EntryList> StagingFlusher::sync_written_files() {
+  const EntryList entries = write_back_all_files();
   EntryList complete_entries;
   std::ranges::copy_if(entries, std::back_inserter(complete_entries),
                        [this](const TreeEntry* entry) { return missing_counts_.at(entry) == 0; });
@@ -137,7 +155,7 @@ Result<EntryList> StagingFlusher::sync_written_files() {
 void StagingFlusher::finish_flush(DiskTasks::Completion completion) {
   completion_ = std::move(completion);
   const auto seal_files = [this] {
-    start_writeback(0);
+    write_back_all_files();
     EntryList entries;
     for (const auto& [entry, missing_count] : missing_counts_) entries.push_back(entry);
     return installation_->seal_staged_files(entries).map([&] { return entries; });

@@ -34,6 +34,10 @@ class StagingFlusher {
   void count_missing_pieces(const EntryList& prepared_entries);
   void start_writeback(size_t delayed_count);
 
+  /// Precedes a sync, which would write the files in the order of their creation. Returns those written since
+  /// the last call.
+  EntryList write_back_all_files();
+
   /// Returns the files that it has sealed.
   Result<EntryList> sync_written_files();
 
@@ -57,7 +61,7 @@ class StagingFlusher {
   /// For each staged file that has not been passed to a read-back, the pieces that are not yet written.
   std::map<const TreeEntry*, size_t> missing_counts_;
   std::set<const TreeEntry*> unsynced_entries_;
-  std::set<PieceIndex> dirty_pieces_;  ///< Of full size, and without a writeback so far.
+  std::set<PieceIndex> dirty_pieces_;  ///< Of large files, and without a writeback so far.
 };
 
 }  // namespace rankcast
