@@ -104,6 +104,8 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   output_ = unwrap_result(make_output(options));
   if (!changed_output_path_.empty() && (options.waits_for_release || options.after_channel_version > 0))
     wait_lock_ = StateDirectory::lock_waiting_fetch(file_system_, changed_output_path_);
+  if (!changed_output_path_.empty() && options.waits_for_release && !options.trusts_unchanged_files)
+    prerelease_check_.emplace(file_system_, executor_, changed_output_path_);
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
     if (!changed_output_path_.empty() && check_staged_publications(&manifest, sequence_number, std::nullopt))
@@ -218,11 +220,19 @@ void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
     checked_records_ = records;
 }
 
+void FetchSession::advance_prerelease_check(const Resolution& resolution) {
+  const bool is_scheduled =
+      resolution.is_waiting && resolution.manifest && resolution.manifest->is_embargoed();
+  prerelease_check_->advance_check(get_current_time(), get_unix_timestamp(),
+                                   is_scheduled ? resolution.manifest->get_scheduled_time() : std::nullopt);
+}
+
 Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
                                 const std::function<void()>& report_progress) {
   const FetchNode& node = connection_->get_node();
   connection_->run_fetch(is_cancel_requested, [&] {
     check_staged_version_during_wait(node);
+    if (prerelease_check_) advance_prerelease_check(node.get_resolution());
     report_progress();
   });
   check_staged_version(node);

@@ -6,6 +6,7 @@
 #include "runtime/thread_pool_executor.hpp"
 #include "update/commit/staging_removal.hpp"
 #include "update/outputs/memory_output.hpp"
+#include "update/outputs/prerelease_check.hpp"
 #include "update/outputs/verifying_output.hpp"
 #include "update/state/staged_source.hpp"
 #include "update/state/state_lock.hpp"
@@ -46,6 +47,7 @@ class FetchSession {
   /// Notes whether the version that an earlier fetch has staged is withdrawn or replaced.
   void check_staged_version(const FetchNode& node);
   void check_staged_version_during_wait(const FetchNode& node);
+  void advance_prerelease_check(const Resolution& resolution);
 
   /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again. It
   /// marks each parked version for which that holds as withdrawn.
@@ -69,6 +71,7 @@ class FetchSession {
   std::shared_ptr<Bytes> data_;
   std::unique_ptr<FileOutput> output_;    ///< Null with Mode::kResolve.
   std::shared_ptr<StateLock> wait_lock_;  ///< See StateDirectory::lock_waiting_fetch().
+  std::optional<PrereleaseCheck> prerelease_check_;
   EmptyOutput empty_output_;
   ConsumerCounters initial_counters_;  ///< Those of the connection's earlier fetches.
 };

@@ -58,9 +58,8 @@ class DirectoryInstallation final : public Installation {
     return root;
   }
 
-  std::vector<FileStamp> read_stamps() override {
-    return plan_.has_mixed_versions ? std::vector<FileStamp>()
-                                    : read_file_stamps(*file_system_, output_path_);
+  FileStamps read_stamps() override {
+    return plan_.has_mixed_versions ? FileStamps() : read_file_stamps(*file_system_, output_path_);
   }
 
   [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {

@@ -21,7 +21,7 @@ class Installation {
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
 
   /// Follows open_root(). See read_file_stamps().
-  virtual std::vector<FileStamp> read_stamps() { return {}; }
+  virtual FileStamps read_stamps() { return {}; }
 
   /// Returns whether the scanned output can have an earlier version of the component that no record lists.
   [[nodiscard]] virtual bool may_have_unrecorded_version(const LocalTree& /*local*/) const { return false; }

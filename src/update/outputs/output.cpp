@@ -80,7 +80,7 @@ class TreeInstaller final : public TreeOutput {
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
     } else if (file_hash) {
-      update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kIgnore, std::move(completion));
+      update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kRecentOnly, std::move(completion));
     } else {
       const auto start_update = [this, &tasks, &tree,
                                  completion = std::move(completion)](const Provenance& provenance) {

@@ -37,7 +37,7 @@ void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTa
       piece_hashes_.resize(piece_hashes_.size() + count_pieces(entry.size_bytes));
     }
     assume_stamped_files(handle_match);
-    read_pieces(tasks, false, std::bind_front(&LocalTree::record_piece_hash, this, handle_match),
+    read_pieces(tasks, ReadTime::kScan, std::bind_front(&LocalTree::record_piece_hash, this, handle_match),
                 [this, completion](TimePoint now) {
                   compare_files();
                   completion(now);
@@ -50,18 +50,17 @@ void LocalTree::assume_stamped_files(const MatchHandler& handle_match) {
   stamps_ = {};
   const FileTable& files = index_->files;
   const auto is_unknown = [&](const TreeEntry& entry) {
-    return entry.range.size_bytes > 0 && !entries_[files.get_entry_index(entry)].is_assumed;
+    return entry.range.size_bytes > 0 && entries_[files.get_entry_index(entry)].read_time == ReadTime::kScan;
   };
   // Without a download, nothing would overlap the verification.
-  const bool reads_all_files =
-      stamp_use_ == StampUse::kDefer && std::ranges::none_of(files.get_entries(), is_unknown);
+  const bool is_current = std::ranges::none_of(files.get_entries(), is_unknown);
   for (const TreeEntry& entry : files.get_entries()) {
     LocalEntry& local = entries_[files.get_entry_index(entry)];
-    if (reads_all_files) local.is_assumed = false;
-    if (!local.is_assumed) continue;
+    if (is_current && local.read_time == ReadTime::kDownload) local.read_time = ReadTime::kScan;
+    if (local.read_time == ReadTime::kScan) continue;
     const std::span<const ShortHash> hashes = files.get_piece_hashes(entry);
     std::ranges::copy(hashes, std::span(piece_hashes_).subspan(local.first_piece_index).begin());
-    for (size_t index = 0; stamp_use_ == StampUse::kTrust && index < hashes.size(); ++index)
+    for (size_t index = 0; local.read_time == ReadTime::kNever && index < hashes.size(); ++index)
       handle_match(entry.first_piece_index + index);
   }
 }
@@ -77,30 +76,33 @@ void LocalTree::verify_assumed_files(DiskTasks& tasks, MatchHandler handle_match
       has_wrong_assumption_ = true;
     }
   };
-  read_pieces(tasks, true, check_hash, std::move(completion));
+  read_pieces(tasks, ReadTime::kDownload, check_hash, std::move(completion));
 }
 
-void LocalTree::read_pieces(DiskTasks& tasks, bool are_assumed, HashHandler handle_hash,
+void LocalTree::read_pieces(DiskTasks& tasks, ReadTime read_time, HashHandler handle_hash,
                             DiskTasks::Completion completion) {
   std::vector<LocalRange> pieces = list_pieces();
-  std::erase_if(pieces, [&](const LocalRange& piece) {
-    return entries_[piece.path_index].is_assumed != are_assumed ||
-           (are_assumed && stamp_use_ == StampUse::kTrust);
-  });
+  std::erase_if(pieces,
+                [&](const LocalRange& piece) { return entries_[piece.path_index].read_time != read_time; });
   read_ranges(tasks, std::move(pieces), std::bind_front(&LocalTree::open_file, this),
               std::bind_front(&LocalTree::hash_pieces, this, std::move(handle_hash)), std::move(completion),
-              are_assumed ? ReadPriority::kIdle : ReadPriority::kNormal);
+              read_time == ReadTime::kDownload ? ReadPriority::kIdle : ReadPriority::kNormal);
 }
 
-bool LocalTree::has_stamp(size_t path_index) const {
+ReadTime LocalTree::select_read_time(size_t path_index) const {
   const FileTable& files = index_->files;
-  if (stamp_use_ == StampUse::kIgnore || stamps_.empty() || path_index >= files.get_entries().size())
-    return false;
+  if (path_index >= files.get_entries().size()) return ReadTime::kScan;
   const TreeEntry& entry = files.get_entries()[path_index];
   const LocalEntry& local = entries_[path_index];
-  return is_file_type(entry.type) && local.size_bytes == entry.range.size_bytes &&
-         std::ranges::binary_search(stamps_,
-                                    compute_file_stamp(files, entry, local.times.modification_time_ns));
+  if (!is_file_type(entry.type) || local.size_bytes != entry.range.size_bytes) return ReadTime::kScan;
+  if (!stamps_.recent.empty() &&
+      std::ranges::binary_search(stamps_.recent, compute_recent_stamp(files, entry, local.times)))
+    return ReadTime::kNever;
+  if (stamp_use_ == StampUse::kRecentOnly ||
+      !std::ranges::binary_search(stamps_.installed,
+                                  compute_file_stamp(files, entry, local.times.modification_time_ns)))
+    return ReadTime::kScan;
+  return stamp_use_ == StampUse::kTrust ? ReadTime::kNever : ReadTime::kDownload;
 }
 
 Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
@@ -119,7 +121,7 @@ Result<> LocalTree::inspect_entries(std::span<const LocalRange> paths) {
     if (is_file_type(local.type)) {
       local.size_bytes = (*status)->size_bytes;
       local.can_change_mode = (*status)->is_owned && (*status)->link_count <= 1;
-      local.is_assumed = has_stamp(path.path_index);
+      local.read_time = select_read_time(path.path_index);
     } else if (local.type == entry.type) {
       local.has_same_content = entry.type == EntryType::kDirectory ||
                                file_system_->read_link(root_.path / entry.get_path()) == entry.link_target;

@@ -11,12 +11,15 @@
 
 namespace rankcast {
 
+/// When a file is hashed. Unless that is the scan, it has a stamp for the content of the index.
+enum class ReadTime : uint8_t { kScan, kDownload, kNever };
+
 struct LocalEntry {
   std::optional<EntryType> type;  ///< No value if the path is missing.
   bool has_same_content = false;  ///< It equals the index's entry, except for the executable bit.
   bool can_change_mode = false;   ///< This process owns the file, and it has no other hard link.
   bool has_fixed_mode = false;    ///< See LocalTree::detect_fixed_modes().
-  bool is_assumed = false;        ///< The scan has not read the file; see LocalTree::use_stamps().
+  ReadTime read_time = ReadTime::kScan;
   PieceIndex first_piece_index = 0;
   uint64_t size_bytes = 0;  ///< 0 unless it is a file.
   FileTimes times;
@@ -27,11 +30,12 @@ struct LocalEntry {
   }
 };
 
-/// What a scan does with a file that has the content of the index according to its FileStamp.
+/// What a scan does with a file that has the content of the index according to FileStamps::installed. One
+/// with a recent stamp is never read.
 enum class StampUse : uint8_t {
-  kIgnore,
-  kDefer,  ///< LocalTree::verify_assumed_files() reads it, unless every file has a stamp.
-  kTrust,  ///< It is never read.
+  kRecentOnly,  ///< The scan reads it.
+  kDefer,       ///< LocalTree::verify_assumed_files() reads it, unless every file has a stamp.
+  kTrust,       ///< It is never read.
 };
 
 class LocalTree {
@@ -50,8 +54,8 @@ class LocalTree {
   /// piece counts as damaged, unless the cause is transient.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
 
-  /// Precedes the scan. `stamps` is the result of read_file_stamps().
-  void use_stamps(std::vector<FileStamp> stamps, StampUse use) {
+  /// Precedes the scan.
+  void use_stamps(FileStamps stamps, StampUse use) {
     stamps_ = std::move(stamps);
     stamp_use_ = use;
   }
@@ -104,9 +108,9 @@ class LocalTree {
 
   [[nodiscard]] Result<std::shared_ptr<File>> open_entry(const TreeEntry& entry) const;
   Result<> inspect_entries(std::span<const LocalRange> paths);
-  [[nodiscard]] bool has_stamp(size_t path_index) const;
+  [[nodiscard]] ReadTime select_read_time(size_t path_index) const;
   void assume_stamped_files(const MatchHandler& handle_match);
-  void read_pieces(DiskTasks& tasks, bool are_assumed, HashHandler handle_hash,
+  void read_pieces(DiskTasks& tasks, ReadTime read_time, HashHandler handle_hash,
                    DiskTasks::Completion completion);
 
   /// The hash of an unreadable piece is zero.
@@ -119,8 +123,8 @@ class LocalTree {
   const TreeIndex* index_;
   std::vector<LocalEntry> entries_;
   std::vector<ShortHash> piece_hashes_;
-  std::vector<FileStamp> stamps_;
-  StampUse stamp_use_ = StampUse::kIgnore;
+  FileStamps stamps_;
+  StampUse stamp_use_ = StampUse::kRecentOnly;
   std::atomic<bool> has_wrong_assumption_ = false;
   bool requires_read_access_ = false;
 };
