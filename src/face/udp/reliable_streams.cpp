@@ -66,9 +66,10 @@ void ReliableStreams::reset_backoff(TimePoint now) {
 }
 
 Duration ReliableStreams::get_min_retransmission_interval() const {
-  return is_incoming_client_ && ignored_count_ > kMaxIgnoredCount ? kIgnoredRetransmissionInterval
-                                                                  : kBurstInterval;
+  return is_ignored() ? kIgnoredRetransmissionInterval : kBurstInterval;
 }
+
+bool ReliableStreams::is_ignored() const { return is_incoming_client_ && ignored_count_ > kMaxIgnoredCount; }
 
 TimePoint ReliableStreams::get_retransmission_time(Duration timeout) const {
   TimePoint time = kNoDeadline;

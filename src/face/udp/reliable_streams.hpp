@@ -39,6 +39,9 @@ class ReliableStreams {
   }
   [[nodiscard]] TimePoint get_retransmission_time(Duration timeout) const;
 
+  /// Returns whether the neighbor is a client that keeps responding without acknowledging anything.
+  [[nodiscard]] bool is_ignored() const;
+
   /// Returns the number of retransmissions since the neighbor last responded.
   [[nodiscard]] int get_retransmission_count() const { return retransmission_count_; }
   [[nodiscard]] size_t get_backlog_bytes(size_t stream) const { return senders_[stream].get_backlog_bytes(); }
