@@ -1,7 +1,8 @@
 #include "ordering/console_table.hpp"
 
 #include <climits>
-#include <functional>
+#include <ranges>
+#include <set>
 
 namespace rankcast {
 namespace {
@@ -33,10 +34,38 @@ double compute_outlier_limit(std::vector<Console*>& consoles, auto get_value) {
 
 }  // namespace
 
+std::optional<size_t> ConsoleTable::find_index(uint64_t fetch_id) const {
+  const auto entry = std::ranges::lower_bound(fetch_ids_, fetch_id);
+  if (entry == fetch_ids_.end() || *entry != fetch_id) return std::nullopt;
+  return entry - fetch_ids_.begin();
+}
+
 const Console* ConsoleTable::find_console(const FaceReport& report) const {
-  const auto entry = report.demand ? consoles_.find(report.demand->fetch_id) : consoles_.end();
-  return entry == consoles_.end() || has_exceeded_size(entry->second, *report.demand) ? nullptr
-                                                                                      : &entry->second;
+  const std::optional<size_t> index = report.demand ? find_index(report.demand->fetch_id) : std::nullopt;
+  const Console* console = index ? &consoles_[*index].second : nullptr;
+  return console == nullptr || has_exceeded_size(*console, *report.demand) ? nullptr : console;
+}
+
+void ConsoleTable::add_new_consoles(std::span<const std::vector<FaceReport>> reports) {
+  std::set<uint64_t> new_ids;
+  for (const FaceReport& report : reports | std::views::join) {
+    if (report.demand && !find_index(report.demand->fetch_id)) new_ids.insert(report.demand->fetch_id);
+  }
+  const auto old_count = std::ssize(consoles_);
+  for (const uint64_t fetch_id : new_ids) {
+    consoles_.emplace_back(fetch_id, Console{});
+    fetch_ids_.push_back(fetch_id);
+  }
+  std::ranges::inplace_merge(consoles_, consoles_.begin() + old_count, {}, &ConsoleList::value_type::first);
+  std::ranges::inplace_merge(fetch_ids_, fetch_ids_.begin() + old_count);
+}
+
+void ConsoleTable::remove_disconnected_consoles(const std::function<bool(const Console&)>& is_retained) {
+  std::erase_if(consoles_, [&](const auto& entry) {
+    return entry.second.face_count == 0 && !is_retained(entry.second);
+  });
+  fetch_ids_.resize(consoles_.size());
+  std::ranges::transform(consoles_, fetch_ids_.begin(), &ConsoleList::value_type::first);
 }
 
 PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s,
@@ -46,6 +75,7 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
     console.demand_rate = console.goodput = 0;
     console.mean_goodput *= 1 - kGoodputWeight;
   }
+  add_new_consoles(reports);
   undeclared_fetches_.clear();
   totals_ = {};
   for (const std::vector<FaceReport>& worker_reports : reports) {
@@ -66,7 +96,7 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
     add_undeclared_face(report);
     return;
   }
-  Console& console = consoles_[report.demand->fetch_id];
+  Console& console = consoles_[*find_index(report.demand->fetch_id)].second;
   ServiceDemand& demand = console.demand;
   if (console.face_count++ == 0) {
     // An update learns its size as it proceeds.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cmath>
-#include <map>
+#include <functional>
 #include <span>
 
 #include "ordering/admission_controller.hpp"
@@ -53,8 +53,13 @@ class ConsoleTable {
   PortSample update_consoles(std::span<const std::vector<FaceReport>> reports, double interval_s,
                              double capacity);
 
-  /// By ServiceDemand::fetch_id.
-  std::map<uint64_t, Console>& get_consoles() { return consoles_; }
+  /// Sorted by ServiceDemand::fetch_id. Each update visits all several times, so a tree would pause its
+  /// worker.
+  using ConsoleList = std::vector<std::pair<uint64_t, Console>>;
+  ConsoleList& get_consoles() { return consoles_; }
+
+  /// Removes the consoles without faces, except those for which `is_retained` is true.
+  void remove_disconnected_consoles(const std::function<bool(const Console&)>& is_retained);
 
   /// Returns the consoles that have faces.
   std::vector<Console*> list_connected_consoles();
@@ -67,10 +72,13 @@ class ConsoleTable {
 
  private:
   void add_undeclared_face(const FaceReport& report);
+  [[nodiscard]] std::optional<size_t> find_index(uint64_t fetch_id) const;
+  void add_new_consoles(std::span<const std::vector<FaceReport>> reports);
   void add_report(const FaceReport& report, double interval_s);
   PortSample add_demands(double capacity);
 
-  std::map<uint64_t, Console> consoles_;
+  ConsoleList consoles_;
+  std::vector<uint64_t> fetch_ids_;  // Of `consoles_`, for a search without cache misses.
   std::vector<VirtualFetch> undeclared_fetches_;
   PortSample totals_;
 };

@@ -49,20 +49,17 @@ double reconcile_backlogs(ConsoleTable& table) {
 
 void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double capacity,
                                        ConsoleTable& table) {
+  for (auto& [fetch_id, console] : table.get_consoles()) {
+    if (console.face_count == 0 && std::exchange(console.is_in_model, false)) retain_lead(console);
+  }
+  table.remove_disconnected_consoles(
+      [](const Console& console) { return console.fetch.remaining_bytes > 0; });
   std::vector<Console*> new_consoles;
   for (auto& [fetch_id, console] : table.get_consoles()) {
-    const bool has_faces = console.face_count > 0;
-    if (std::exchange(console.is_in_model, has_faces) == has_faces) continue;
-    if (has_faces) {
-      console.fetch.remaining_bytes = console.get_remaining_bytes() + console.fetch.remaining_bytes;
-      new_consoles.push_back(&console);
-    } else {
-      retain_lead(console);
-    }
+    if (console.face_count == 0 || std::exchange(console.is_in_model, true)) continue;
+    console.fetch.remaining_bytes += console.get_remaining_bytes();
+    new_consoles.push_back(&console);
   }
-  std::erase_if(table.get_consoles(), [](const auto& entry) {
-    return entry.second.face_count == 0 && entry.second.fetch.remaining_bytes <= 0;
-  });
   std::vector<VirtualFetch*> fetches;
   fetches.reserve(table.get_undeclared_fetches().size() + table.get_consoles().size());
   for (VirtualFetch& fetch : table.get_undeclared_fetches()) fetches.push_back(&fetch);
@@ -105,7 +102,7 @@ void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) con
 }
 
 void DeadlineTracker::reset_model(ConsoleTable& table) {
-  std::erase_if(table.get_consoles(), [](const auto& entry) { return entry.second.face_count == 0; });
+  table.remove_disconnected_consoles([](const Console&) { return false; });
   for (auto& [fetch_id, console] : table.get_consoles()) {
     console.is_in_model = false;
     console.fetch.remaining_bytes = 0;

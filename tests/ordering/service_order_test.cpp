@@ -9,9 +9,12 @@ namespace {
 class ServiceOrderTest : public testing::Test {
  protected:
   static constexpr double kLinkRate = 100;
+  static constexpr size_t kMaxConsoleCount = 100;
 
   Console& add_console(double deadline_s, ServiceState state = ServiceState::kWaiting) {
-    return table_.get_consoles()[table_.get_consoles().size()] = {
+    ConsoleTable::ConsoleList& consoles = table_.get_consoles();
+    consoles.reserve(kMaxConsoleCount);  // The tests keep references.
+    return consoles.emplace_back(consoles.size(), Console{}).second = {
                .demand = {.age = 100s, .total_bytes = 1000, .remaining_bytes = 1000},
                .face_count = 1,
                .demand_rate = kLinkRate,
@@ -75,7 +78,7 @@ TEST_F(ServiceOrderTest, FewIdlePathsAreServedInAdditionAndManyRaiseTheLoad) {
   add_console(60).demand.is_path_idle = true;
   EXPECT_EQ(admit_links(1), (Indices{0, 2}));
   second.demand.is_path_idle = true;
-  table_.get_consoles()[2].status = {ServiceState::kWaiting};
+  table_.get_consoles()[2].second.status = {ServiceState::kWaiting};
   EXPECT_EQ(admit_links(1), (Indices{0, 1}));
   EXPECT_EQ(second.rate_fraction, 0.25);
 }
