@@ -227,6 +227,8 @@ TimePoint FaceTable::poll(TimePoint now, DatagramSink& sink) {
   return table.context.has_notified_listeners ? now : deadline;
 }
 
+double FaceTable::get_load() const { return implementation_->context.burst_scaler.get_load(); }
+
 double FaceTable::get_irreducible_load() const {
   return implementation_->context.burst_scaler.get_irreducible_load();
 }

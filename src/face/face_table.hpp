@@ -41,6 +41,7 @@ class FaceTable final : public Node {
   [[nodiscard]] Duration get_max_input_delay() const override;
 
   /// See BurstScaler.
+  [[nodiscard]] double get_load() const;
   [[nodiscard]] double get_irreducible_load() const;
 
   /// Creates an outgoing face.

@@ -38,6 +38,11 @@ constexpr double kMaxCapacityGrowth = 1.2;
 /// Even consoles that all share a few links use more of the capacity, so the port has slowed.
 constexpr double kMinUtilization = 1.0 / 3;
 
+/// Above this, the CPU is the port. Its rate varies by a fifth, with the bursts and with other processes, so
+/// only the load shows that it is full (journal/saturation.md).
+constexpr double kSaturatedCpuLoad = 0.85;
+constexpr double kTargetCpuLoad = 0.95;
+
 constexpr Duration kInitialRetryDelay = 8s;
 constexpr int kMaxRetryDoublings = 4;
 
@@ -46,10 +51,11 @@ constexpr int kMaxRetryDoublings = 4;
 double AdmissionController::get_admitted_rate() const {
   // The peak needs two periods to follow a port that has grown.
   const double capacity = std::max(get_capacity(), goodputs_.get_mean(kSamplesPerPeriod / 2));
-  return kMinLoad * std::exp2(deficit_s_ / kMaxDeficitSeconds) * capacity;
+  return kMinLoad * std::exp2((deficit_s_ / kMaxDeficitSeconds) + cpu_headroom_.value_or(0)) * capacity;
 }
 
 void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
+  cpu_loads_.add_sample(sample.cpu_load, 1);
   const double decay = get_peak_decay();
   goodputs_.add_sample(sample.goodput, decay);
   send_rates_.add_sample(sample.goodput + sample.loss_rate, decay);
@@ -62,14 +68,17 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
   }
   if (is_ordering_ && get_capacity() > 0) {
     update_deficit();
+    update_cpu_headroom();
     check_attempt(now, sample);
   } else {
     update_equal_sharing(now, sample);
   }
 }
 
+bool AdmissionController::is_cpu_saturated() const { return cpu_loads_.get_mean() > kSaturatedCpuLoad; }
+
 double AdmissionController::get_peak_decay() const {
-  if (!is_ordering_) return 1;
+  if (!is_ordering_ || is_cpu_saturated()) return 1;
   return deficit_s_ < kMinorDeficitSeconds ? kSampleSeconds / kCapacityMemorySeconds : 0;
 }
 
@@ -81,17 +90,28 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   // After an attempt, consoles over TCP and those with paths of their own need longer to reach their rates.
   const double other_rate = min_capacity_ == 0 ? goodputs_.get_mean(kSamplesPerPeriod / 2)
                                                : goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
-  const bool is_steady = std::abs(other_rate - capacity) < kRateTolerance * capacity;
+  const bool is_steady = is_cpu_saturated() || std::abs(other_rate - capacity) < kRateTolerance * capacity;
   is_ordering_ = sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
   min_capacity_ = capacity;
   is_confirmed_ = false;
   sample_count_ = 0;
   deficit_s_ = 0;
+  cpu_headroom_.reset();
+}
+
+// The capacity follows a saturated CPU downwards. Only the load shows that it could rise again.
+void AdmissionController::update_cpu_headroom() {
+  if (!cpu_headroom_ && !is_cpu_saturated()) return;
+  const double idle_fraction = kTargetCpuLoad - cpu_loads_.get_mean();
+  cpu_headroom_ = std::max(0.0, cpu_headroom_.value_or(0) + (kSampleSeconds * idle_fraction));
+  // Twice the demand has not saturated the CPU, so there is another bottleneck.
+  if (*cpu_headroom_ > 1) cpu_headroom_.reset();
 }
 
 void AdmissionController::update_deficit() {
-  const double utilization = std::max(goodputs_.get_utilization(), send_rates_.get_utilization());
+  const double utilization = std::max({goodputs_.get_utilization(), send_rates_.get_utilization(),
+                                       cpu_loads_.get_mean(1) / kSaturatedCpuLoad});
   deficit_s_ = std::max(0.0, deficit_s_ + (kSampleSeconds * (1 - kRateTolerance - utilization)));
   const bool is_minor = deficit_s_ < kMinorDeficitSeconds;
   sample_count_ = is_minor ? sample_count_ + 1 : 0;
@@ -101,7 +121,7 @@ void AdmissionController::update_deficit() {
 }
 
 void AdmissionController::check_attempt(TimePoint now, const PortSample& sample) {
-  min_capacity_ = std::min(min_capacity_, get_capacity());
+  min_capacity_ = cpu_headroom_ ? INFINITY : std::min(min_capacity_, get_capacity());
   const bool has_failed = deficit_s_ > kMaxDeficitSeconds;
   if (!has_failed && get_admitted_rate() < kMinLoad * sample.demand_rate &&
       goodputs_.get_mean(kSamplesPerPeriod / 2) < kMaxCapacityGrowth * min_capacity_)

@@ -2,6 +2,8 @@
 // It sees only the rates of all consoles together, so any limit that they share is a port.
 #pragma once
 
+#include <optional>
+
 #include "ordering/rate_history.hpp"
 
 namespace rankcast {
@@ -12,6 +14,7 @@ struct PortSample {
   double loss_rate = 0;
   double demand_rate = 0;  ///< What the links of all consoles could take, those of the waiting ones included.
   double backlog_bytes = 0;
+  double cpu_load = 0;  ///< Of the worker of each face, on average. See BurstScaler::get_load().
 };
 
 class AdmissionController {
@@ -29,18 +32,22 @@ class AdmissionController {
   [[nodiscard]] double get_admitted_rate() const;
 
  private:
+  [[nodiscard]] bool is_cpu_saturated() const;
   [[nodiscard]] double get_peak_decay() const;
   void update_equal_sharing(TimePoint now, const PortSample& sample);
   void update_deficit();
+  void update_cpu_headroom();
   void check_attempt(TimePoint now, const PortSample& sample);
 
   // The goodput varies with the random loss of the served consoles, and the send rate with the drops at the
   // port. The port is full if either is at its peak.
   RateHistory goodputs_;
   RateHistory send_rates_;
+  RateHistory cpu_loads_;
 
   double min_capacity_ = 0;  // During the latest attempt, or 0.
   double deficit_s_ = 0;     // The time of the port that this attempt has lost, beyond the tolerance.
+  std::optional<double> cpu_headroom_;  // The doublings of the admitted rate, while the CPU is the port.
   bool is_ordering_ = false;
   bool is_confirmed_ = false;  // This attempt has kept the port full at a low load.
   size_t sample_count_ = 0;    // Since the last attempt has ended or, during one, with a minor deficit.

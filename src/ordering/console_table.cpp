@@ -78,8 +78,9 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
   add_new_consoles(reports);
   undeclared_fetches_.clear();
   totals_ = {};
-  for (const std::vector<FaceReport>& worker_reports : reports) {
-    for (const FaceReport& report : worker_reports) add_report(report, interval_s);
+  for (double count = 0; const FaceReport& report : reports | std::views::join) {
+    add_report(report, interval_s);
+    totals_.cpu_load += (report.cpu_load - totals_.cpu_load) / ++count;
   }
   return add_demands(capacity);
 }

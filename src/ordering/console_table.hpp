@@ -18,6 +18,7 @@ struct FaceReport {
   double loss_rate = 0;
   bool is_backlogged = false;  ///< It usually has queued slices, so the upstream does not limit it.
   bool uses_tcp = false;
+  double cpu_load = 0;  ///< Of its worker.
 };
 
 /// All faces that declare one fetch.

@@ -29,6 +29,9 @@ constexpr size_t kMaxIdleReportCount = 4 * kSamplesPerPeriod;
 /// A fetch starts with a message. These checks in each round find the faces that request data without one.
 constexpr size_t kIdleCheckCount = 128;
 
+/// Fewer consoles rarely saturate a core, so a high load is more likely a stall of the host.
+constexpr size_t kMinSaturatingFaceCount = 100;
+
 TimePoint get_next_report_time(TimePoint now) {
   return TimePoint((get_sample_round(now) + 1) * kPortSampleInterval);
 }
@@ -121,7 +124,8 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
                     .goodput = to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
                     .loss_rate = loss_rate,
                     .is_backlogged = client.backlog_fraction > kMinBacklogFraction,
-                    .uses_tcp = faces_->find_face(face_id)->path.is_tcp()};
+                    .uses_tcp = faces_->find_face(face_id)->path.is_tcp(),
+                    .cpu_load = clients_.size() < kMinSaturatingFaceCount ? 0 : faces_->get_load()};
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;

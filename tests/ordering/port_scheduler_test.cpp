@@ -20,6 +20,7 @@ struct FluidConsole {
   double remaining_bytes = kSizeBytes;
   bool declares_demand = true;
   bool honors_waits = true;
+  bool is_port_the_cpu = false;
   std::function<void(ServiceDemand&, double time_s)> edit_demand;
   FaceGrant grant;
   double goodput = 0;
@@ -78,12 +79,15 @@ Crowd run_crowd(Crowd crowd, ServicePolicy policy, const CapacitySchedule& get_c
   for (Duration time = kPortSampleInterval; std::ranges::any_of(crowd, is_active) && time < 1000s;
        time += kPortSampleInterval) {
     transfer_data(crowd, get_capacity(to_seconds(time)), to_seconds(time));
+    double utilization = 0;
+    for (const FluidConsole& console : crowd) utilization += console.goodput / get_capacity(to_seconds(time));
     for (size_t worker_index = 0; worker_index < kWorkerCount; ++worker_index) {
       std::vector<FaceReport> reports;
       std::vector<FluidConsole*> consoles;
       for (size_t index = worker_index; index < crowd.size(); index += kWorkerCount) {
         if (!is_active(crowd[index])) continue;
         reports.push_back(make_report(crowd[index], index, to_seconds(time)));
+        if (crowd[index].is_port_the_cpu) reports.back().cpu_load = utilization;
         consoles.push_back(&crowd[index]);
       }
       const std::vector<FaceGrant> grants =
@@ -128,6 +132,16 @@ TEST(PortSchedulerTest, FollowsAPortThatSlowsToATenthAndRecovers) {
       make_crowd(), [](double time_s) { return time_s > 20 && time_s < 50 ? kPortRate / 10 : kPortRate; });
   EXPECT_GT(result.mean_gain, 1.3);
   EXPECT_LT(result.max_stretch, 1.05);
+}
+
+TEST(PortSchedulerTest, OrdersASaturatedCpuWhoseRateVaries) {
+  const auto get_capacity = [](double time_s) { return kPortRate * (1 + (0.3 * std::sin(time_s))); };
+  Crowd crowd = make_crowd();
+  const double blind_gain = compare_policies(crowd, get_capacity).mean_gain;
+  for (FluidConsole& console : crowd) console.is_port_the_cpu = true;
+  const Comparison result = compare_policies(crowd, get_capacity);
+  EXPECT_GT(result.mean_gain, std::max(1.5, blind_gain));
+  EXPECT_LT(result.max_stretch, 1.1);
 }
 
 TEST(PortSchedulerTest, LeavesFullLinksAlone) {
