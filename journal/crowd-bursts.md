@@ -59,6 +59,9 @@ Even one packet cost something behind a short buffer, so they have no slack.
 
 So the mean may be about 1% worse on fetches of 15 s.
 
+Two later changes were not measured by themselves. Deferred input waits 4.5 instead of 3 ms, because shared wake-ups are a little more than the slack apart, and the delay probes of TCP consoles have the slack too.
+The slack also cost fast consoles with a rate limit over TCP some of their rate, because their limiter kept the tokens of only 2 ms.
+
 ## What stands in the way
 
 The profile is flat: half is the kernel, and no function has over 7%. A router at 850 Mbit/s runs for a fifth of the time, and finds its caches cold at each wake-up, so a slice

@@ -76,4 +76,4 @@ and 2.1, 3.7 and 15.6 s now, on 2 cores each. The single runs that we had compar
 
 With one core per test, the behavior that failed was `request_without_acknowledging`, in 2 of 2 runs. Half of the router's time went into Control packets. Each packet of the client
 reset the retransmission backoff, so each session got its 16 KiB again in every round trip. After 32 retransmissions that a client answers without acknowledging, it now gets two per second.
-The fetch then took 21 and 25 s in 2 of 2 runs. Resetting the backoff only on progress would have delayed the recovery from every outage by up to 1 s.
+The fetch then took 21 and 25 s in 2 of 2 runs, but with two thirds of a core it still starved in 2 of 3. The router now also drops the chunks of such a client, and the fetch takes 2.4 to 4.6 s there (4 runs). Resetting the backoff only on progress would have delayed the recovery from every outage by up to 1 s.

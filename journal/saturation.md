@@ -77,9 +77,29 @@ One worker with 3,750 consoles does not show the problem, with or without the ru
 losses, and a full port drops a burst of 32 whole. Single datagrams then saturated the workers: 34.7 Gbit/s from 8 full cores, at a wire of 1.16. A busy sender now needs 256 losses.
 On one worker, that restored 9.4 Gbit/s per core from 4.9, and wire 1.08 from 1.19 (one run each). Eight workers were not measured again.
 
+## The CPU as a port
+
+With consoles that declare their demand, a saturated worker should order them. But its rate varies by a fifth, and ordering needed a goodput that is steady within 3%.
+One worker, one run each on a busy machine, whose speed varies between runs; the CPU use is the better figure. Equal shares gave 15.6 Gbit/s with 412 consoles, at a p1 of 0.58.
+
+| Rule | 412 consoles: Gbit/s, CPU, waiting | 3,750 consoles |
+|---|---|---|
+| Only the goodput counts, first admission rule | 17.4, 100%, 176 | 12.7, 100%, none |
+| ... second admission rule | 13.7, 78%, 332 | 13.0, 84%, 3,709 |
+| Above a load of 85%, the port is full and the capacity follows the goodput | 11.7, 62%, 356 | 8.9, 64%, 3,721 |
+| **... and the admitted rate rises while the load is below 95%** | 15.3, 93%, 335 | 16.2, 97%, 3,703 |
+| The same with the final admission rule | 12.7, 94%, 362 | 15.7, 91%, 3,708 |
+
+The third row is a ratchet. Each dip lowered the capacity, and served consoles get only 0.88 of their declared rates, so the goodput never showed that there was room again.
+With the last rule, 3,750 consoles keep the rate of 412, no face goes silent, and wire is 1.07. They need 10 s to reach it. Eight workers with 30,000 consoles were not measured again.
+
+**Pauses.** One worker updates the schedule for all. With 30,000 consoles, that took 48 to 57 ms per round and up to 84 ms, 60% of it in walks of a `std::map`. A sorted array takes 23 to 25 ms and up to 30,
+and under 2 ms with 3,300 (the scheduler alone, on a busy machine). The goal of 10 ms thus holds up to about 10,000 consoles. Beyond that, waiting consoles must leave the update, or it needs its own thread.
+
+**A real quota.** With 1.5 CPUs, `--threads auto` started two workers. With 0.5, one worker served 9.5 Gbit/s in order and used all of the quota. It reported itself busy in 2 of 3 samples.
+
 ## What stands in the way
 
 - Equal turns are not max-min fair: a console whose link allows 12 packets gets a quarter of the others' rate. Deficit round robin would repair that.
 - Old consoles without a port reach a p1 of only 0.2 (0.4.0: 0.6), because their own long bursts make them report a queue.
 - 30,000 consoles of 1.2 Mbit/s saturate 8 workers at a wire of 1.14, above the goal of 1.12. Only serving fewer at a time can help there.
-- No run had consoles that declare their demand, so ordered service behind a saturated CPU is not measured.
