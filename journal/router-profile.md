@@ -40,6 +40,8 @@ Three runs on 32 idle Zen 3 cores, with the [long bursts of a crowd](crowd-burst
 
 The ratio is 1.9 to 2.8. It was 3.7 behind slow links, where TCP's segments are short. Ordering leaves 4% of the port unused, so the goal of 40 Gbit/s is missed by that much.
 Served consoles get only about 0.88 of the rates that they declare, which uses up the admitted excess of 15%.
+With the later admission rule, whose excess is 5%, one worker gave 4.74 of about 5.1 Gbit/s. It gave 5.16 from a cold cache, and 5.10 with half of the content on disk, at 8.5 to 9.4 per core
+(one run each on a busy machine, with 600 MB).
 
 ## Why a release shows 1 to 4 Gbit/s per core
 
