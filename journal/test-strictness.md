@@ -88,10 +88,12 @@ A model read each removed or changed line of an existing test. It had written on
 | `restored_schedule_loses_to_lost_record` | The recovery takes 2 s of the 8 s before its release time | The same verdict, but it skipped in 1 of 2 runs under load. It now has 11 s |
 | `lost_rollback_delta_keeps_origins_unready` | The origins no longer store the lost records | **Weaker, and restored.** Stores of 0.4.0 can still have them. `RecoveryTest.RollbackDeltaWithout...` has that rule |
 | `LostRecordTest`, `ReplicationTest.RecordWithTwoDamagedCopies...`, `RoutingAgentTest`, and the other cases and tests that restore or copy all stores | They run `recover-history`. A router's record returns only through it | Intended by the break, with the same assertions. One test expects a late router's record to stay lost. The stored fixtures are copies, so only `test_rolling_upgrade.py` and `test_mixed_releases.py` upgrade without the command |
-| `TcpSharingTest` | Pinned to unbatched input | The same trace as before, but no longer the default. With the default, `AConsoleThatWasAlone...` has a stretch of 1.42 for a limit of 1.25 |
+| `TcpSharingTest` | Pinned to unbatched input | The same trace as before, but no longer the default. With the default, `AConsoleThatWasAlone...` had a stretch of 1.42 for a limit of 1.25 when the pin was added. **Open:** the pin hides that |
 | `FrameFetcherTest.LongBatch...` | The fetcher no longer selects frames | As strict: the same window, and each frame and generation once. `TreeContentTest.ThinUplinksAddUp` has the selection; its limit of 1.3 was set after a first run of 1.204 |
 | `DurabilityTest.TransientError...`, `resume_commits_superseded_version`, `BurstScalerTest`, `EmulatedLink`, `StoreTest.FileNames...`, `dropped_gso_batches_starve_router` | A later call or moment for the fault; a new interface; one more fixed file name | As strict. The first fails if its fault misses |
 | `test_faulty_client.py`, `RandomExecutor`, `interrupted_earlier_outside_link...`, `known_failures.txt` | 64 sessions under TSan again; time advances; a third directory; 8 fewer expected failures | Stricter |
+| `test_waiting_console_and_rollout...`, `test_generated_release_runs...`, `ServiceMessagesTest`, `ServiceOrderTest` | A wait for all declarations; the timeout comes from the generator; a new field; another container | The same limits. The generated run has 66 s instead of 60 s, which only detect a hang |
+| `LateReadersJoin...`, `EdgesAgreeOnTheParents...`, `FalseDeclarations...`, `OrdersTrees`, `WaitingConsolesNoticeADeadRouter` | Tighter limits; two more cases must pass | Stricter |
 | `second_restore_drops_withdrawal_at_routers`, `test_prefetch_warms_all_routers...` | The setup counts only `imported` rows; an unlisted router that is too small | The same verdict; stricter |
 
 ## Seeded tests
