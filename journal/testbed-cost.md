@@ -3,7 +3,7 @@
 ## The problem
 
 With 0.4.0, `run` needed 13 µs per verified slice on a 2.1 GHz Xeon, routers included: 0.71 Gbit/s per core, or 1,500 core-hours for the release. The goals were 1.4 Gbit/s per core, and a
-`simulate` that is 3 times cheaper. **Neither is met.**
+`simulate` that is 3 times cheaper. **Neither is met.** [burst-path.md](burst-path.md) continues this entry.
 
 All figures below are from one virtual AMD EPYC machine whose other cores were building, where the same work varied by 30% between minutes. Each is one run unless it says otherwise.
 Simulations that are compared shared one core at the same time, which removes most of that noise. Runs cannot, so differences under 10% between them mean nothing.
