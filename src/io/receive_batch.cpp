@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "io/packet_info.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -68,7 +70,7 @@ ReceivedMessage ReceiveBatch::parse_message(size_t index, uint16_t socket_index)
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       message.path.local = to_ip_address(read_control_value<in_pktinfo>(control).ipi_addr);
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
-      message.path.local = to_ip_address(read_control_value<in6_pktinfo>(control).ipi6_addr);
+      message.path.local = to_local_address(read_control_value<in6_pktinfo>(control));
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
       message.path.ecn = static_cast<EcnCodepoint>(IPTOS_ECN(read_control_value<uint8_t>(control)));
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_TCLASS) {

@@ -7,6 +7,7 @@
 
 #include "base/log.hpp"
 #include "base/result.hpp"
+#include "io/packet_info.hpp"
 
 namespace rankcast {
 namespace {
@@ -37,8 +38,7 @@ void append_source_address(msghdr& header, const IpAddress& source) {
     append_control_message(header, IPPROTO_IP, IP_PKTINFO,
                            in_pktinfo{.ipi_spec_dst = to_native_ipv4(source)});
   } else {
-    append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
-                           in6_pktinfo{.ipi6_addr = to_native_ipv6(source)});
+    append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO, to_packet_info(source));
   }
 }
 
