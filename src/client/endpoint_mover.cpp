@@ -14,6 +14,9 @@ constexpr Duration kMaxTrialDuration = 2s;
 /// A new face reaches this part of its link's rate within a few rounds, unless the link is shared.
 constexpr double kFullLinkFraction = 0.85;
 
+/// After a trial without a gain. The delay doubles to about eight minutes.
+constexpr Duration kMinTrialRetryDelay = kMaxTrialDuration;
+
 /// A query disturbs the order of both routers, and finds only one that has recovered or run out of consoles.
 constexpr Duration kQueryInterval = 30s;
 
@@ -31,7 +34,11 @@ TimePoint EndpointMover::get_start_time(const Endpoint& endpoint) const {
 
 bool EndpointMover::accepts_offer(TimePoint now, const Endpoint& sender, double remaining_time_s) {
   const Round& round = meter_->get_last_round();
+  if (now < trial_retry_time_) return false;
   if (is_waiting(sender)) return get_start_time(sender) > now + kMoveDuration;
+  // TCP does not show the rate of the link, so half of it counts as unused.
+  if (sender.is_tcp())
+    return remaining_time_s > 2 * to_seconds(kMaxTrialDuration) && random_->sample_below(2) == 0;
   if (round.goodput_pps == 0 || round.goodput_pps >= kFullLinkFraction * round.capacity_pps) return false;
   // If each client of a full port moves with this probability, the others just fill their links.
   const double unused_fraction = 1 - (round.goodput_pps / round.capacity_pps);
@@ -92,9 +99,11 @@ std::optional<bool> EndpointMover::judge_candidate(TimePoint now, const Endpoint
   // Only the goodput shows whether the bottleneck is the port, or a link that both endpoints use.
   const Round& round = meter_->get_last_round();
   // A new flow also takes several shares of such a link, so a router with room must fill the path's own link.
-  const bool has_gained = !is_offered_ || round.goodput_pps >= kFullLinkFraction * round.capacity_pps ||
-                          (candidate.is_overloaded() && (source.face.overload == Overload::kConfirmed ||
-                                                         round.sustained_pps >= kFallbackGain * served_pps_));
+  const bool is_link_full = !source.is_tcp() && round.goodput_pps >= kFullLinkFraction * round.capacity_pps;
+  const bool has_gained =
+      !is_offered_ || is_link_full ||
+      ((candidate.is_overloaded() || source.is_tcp()) &&
+       (source.face.overload == Overload::kConfirmed || round.sustained_pps >= kFallbackGain * served_pps_));
   if (candidate.has_delivered() && (!is_undecided || age >= kMoveDuration / 2) && has_gained) return true;
   return age >= (face.has_had_session() ? kMaxTrialDuration : kMoveDuration) ? std::optional(false)
                                                                              : std::nullopt;
@@ -111,6 +120,12 @@ void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, d
   }
   const std::optional<bool> is_better = judge_candidate(now, *source, candidate);
   if (!is_better) return;
+  if (*is_better) {
+    failed_trial_count_ = 0;
+  } else if (is_offered_ && candidate.has_delivered() && !is_waiting(candidate)) {
+    trial_retry_time_ =
+        now + apply_doublings(kMinTrialRetryDelay, failed_trial_count_++, kMaxEndpointRetryDoublings);
+  }
   table_->set_state(now, *is_better ? *source : candidate, EndpointState::kClosed);
   if (!*is_better) return;
   table_->set_state(now, candidate, EndpointState::kActive);

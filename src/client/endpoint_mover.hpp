@@ -55,6 +55,10 @@ class EndpointMover {
   double served_pps_ = INFINITY;  ///< The latest goodput outside a move or a wait.
   bool is_offered_ = false;       ///< The router that the candidate replaces has compared their loads.
   std::optional<TimePoint> query_time_;
+
+  // Behind a full aggregation link, trials cause traffic between regions and gain nothing.
+  int failed_trial_count_ = 0;
+  TimePoint trial_retry_time_ = TimePoint::min();
 };
 
 }  // namespace rankcast

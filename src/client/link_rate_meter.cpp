@@ -21,7 +21,8 @@ void LinkRateMeter::add_sample(const EndpointTable& table) {
                       table.get_goodput_pps()});
   if (samples_.size() > kMaxLinkSampleCount) samples_.pop_front();
   // A slow port, or fair queueing at one, spreads the bursts of all its faces, and hides their links.
-  rate_pps_ = std::max(compute_rate_pps(), endpoint->face.is_in_group ? rate_pps_ : 0);
+  rate_pps_ =
+      std::max(compute_rate_pps(), endpoint->face.is_in_group || endpoint->is_overloaded() ? rate_pps_ : 0);
 }
 
 double LinkRateMeter::compute_rate_pps() const {

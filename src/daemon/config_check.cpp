@@ -72,6 +72,8 @@ json describe_router_settings(const RouterOptions& options) {
     settings["overflow_limit"] = format_rate(*options.discovery.overflow_limit_bps);
   if (options.discovery.public_address)
     settings["public_address"] = options.discovery.public_address->to_string();
+  if (options.discovery.second_address)
+    settings["second_public_address"] = options.discovery.second_address->to_string();
   for (const IpPrefix& prefix : options.discovery.client_prefixes)
     settings["client_prefix"].push_back(prefix.to_string());
   return settings;

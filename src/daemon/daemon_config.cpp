@@ -123,12 +123,27 @@ Result<ServicePolicy> parse_service_policy(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, R"(expected "ordered" or "equal", found "{}")", text);
 }
 
-Result<SocketAddress> resolve_public_address(std::string_view text) {
-  Result<SocketAddress> address = resolve_address(text);
-  if (!address || is_referable_address(*address, address->ip)) return address;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "expected a unicast address that is not link-local and a port other than 0, found {}",
-                    address->to_string());
+/// Of a DNS name's addresses, the first of each IP version counts.
+Result<> add_public_addresses(std::string_view text, DiscoveryOptions& options) {
+  const Result<std::vector<SocketAddress>> addresses = resolve_addresses(text);
+  RANKCAST_RETURN_IF_ERROR(addresses);
+  const SocketAddress& first = addresses->front();
+  if (!is_referable_address(first, first.ip)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected a unicast address that is not link-local and a port other than 0, found {}",
+                      first.to_string());
+  }
+  const bool is_first_value = !options.public_address;
+  if (is_first_value) options.public_address = first;
+  const auto second = std::ranges::find_if(*addresses, [&](const SocketAddress& address) {
+    return address.ip.is_ipv4() != options.public_address->ip.is_ipv4() &&
+           is_referable_address(address, address.ip);
+  });
+  if (!is_first_value && (options.second_address || second == addresses->end()))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a router has one address of each IP version, found another: {}", text);
+  if (second != addresses->end()) options.second_address = *second;
+  return {};
 }
 
 Result<IpPrefix> parse_ip_prefix(std::string_view text) {
@@ -239,12 +254,15 @@ void read_router_settings(SettingsReader& reader, RouterOptions& options) {
   reader.read_value("egress-limit", options.egress_limit_bps, parse_egress_limit);
   reader.read_value("service", options.service_policy, parse_service_policy);
   reader.read_value("overflow-limit", options.discovery.overflow_limit_bps, parse_rate);
-  reader.read_value("public-address", options.discovery.public_address, resolve_public_address);
+  reader.visit_values("public-address", [&](const SettingValue& value) {
+    return add_public_addresses(value.text, options.discovery);
+  });
   reader.visit_values("client-prefix", [&](const SettingValue& value) -> Result<> {
     std::vector<IpPrefix>& prefixes = options.discovery.client_prefixes;
-    if (prefixes.size() == kMaxClientPrefixes)
-      return make_error(ErrorCode::kInvalidArgument, "a router can have at most {} prefixes",
-                        kMaxClientPrefixes);
+    const size_t max_count =
+        kMaxClientPrefixes - (options.discovery.second_address ? kSecondAddressPrefixCount : 0);
+    if (prefixes.size() == max_count)
+      return make_error(ErrorCode::kInvalidArgument, "this router can have at most {} prefixes", max_count);
     return parse_ip_prefix(value.text).map([&](const IpPrefix& prefix) { prefixes.push_back(prefix); });
   });
   if (!reader.has_key("disk-cache") && !reader.has_key("disk-cache-size")) return;

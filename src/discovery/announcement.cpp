@@ -8,11 +8,41 @@ namespace {
 constexpr std::string_view kClaimLabel = "rankcast address claim 1";
 constexpr std::string_view kValidatorLabel = "rankcast address witness 1";
 
+// Nodes of release 0.4.0 drop the extensions of an announcement when they relay it. So a second address
+// travels as two more prefixes: its IP address, and its port within the discard prefix 100::/64 (RFC 6666).
+IpPrefix make_port_prefix(uint16_t port) {
+  IpPrefix prefix{{{0x01}}, kMaxIpPrefixLength};
+  prefix.address.bytes[14] = static_cast<uint8_t>(port >> 8);
+  prefix.address.bytes[15] = static_cast<uint8_t>(port);
+  return prefix;
+}
+
+std::vector<IpPrefix> list_encoded_prefixes(const AddressClaim& claim) {
+  std::vector<IpPrefix> prefixes = claim.client_prefixes;
+  if (claim.second_address) {
+    prefixes.push_back({claim.second_address->ip, kMaxIpPrefixLength});
+    prefixes.push_back(make_port_prefix(claim.second_address->port));
+  }
+  return prefixes;
+}
+
+void extract_second_address(AddressClaim& claim) {
+  std::vector<IpPrefix>& prefixes = claim.client_prefixes;
+  if (prefixes.size() < kSecondAddressPrefixCount) return;
+  const IpPrefix& host = prefixes[prefixes.size() - kSecondAddressPrefixCount];
+  const auto port = static_cast<uint16_t>(load_big_endian(&prefixes.back().address.bytes[14], 2));
+  if (prefixes.back() != make_port_prefix(port) || host.length != kMaxIpPrefixLength ||
+      host.address.is_ipv4() == claim.address.ip.is_ipv4())
+    return;
+  claim.second_address = {host.address, port};
+  prefixes.resize(prefixes.size() - kSecondAddressPrefixCount);
+}
+
 void write_claim_fields(ByteWriter& writer, const AddressClaim& claim) {
   write_node_id(writer, claim.node_id);
   writer.write_varint(claim.sequence_number);
   write_socket_address(writer, claim.address);
-  write_list(writer, claim.client_prefixes, [](ByteWriter& output, const IpPrefix& prefix) {
+  write_list(writer, list_encoded_prefixes(claim), [](ByteWriter& output, const IpPrefix& prefix) {
     output.write_bytes(prefix.address.bytes);
     output.write_varint(prefix.length);
   });
@@ -78,8 +108,10 @@ AddressClaim read_claim(ByteReader& reader) {
     const IpAddress address{input.read_array<sizeof(IpAddress)>()};
     return IpPrefix::from_address(address, input.read_varint<uint8_t>(kMaxIpPrefixLength));
   };
-  return {read_node_id(reader), reader.read_varint(), read_socket_address(reader),
-          read_list(reader, kMaxClientPrefixes, read_prefix), read_certified_signature(reader)};
+  AddressClaim claim{read_node_id(reader), reader.read_varint(), read_socket_address(reader),
+                     read_list(reader, kMaxClientPrefixes, read_prefix), read_certified_signature(reader)};
+  extract_second_address(claim);
+  return claim;
 }
 
 }  // namespace rankcast

@@ -10,6 +10,9 @@ namespace rankcast {
 
 inline constexpr size_t kMaxClientPrefixes = 1024;
 
+/// A second address takes this many entries of a claim's list of prefixes.
+inline constexpr size_t kSecondAddressPrefixCount = 2;
+
 /// Identifies one run of one router. It is a hash, so that a node cannot take that of another.
 enum class AnnouncerId : uint64_t {};
 
@@ -19,7 +22,12 @@ struct AddressClaim {
   SocketAddress address;
   std::vector<IpPrefix> client_prefixes;
   CertifiedSignature signer;
+  std::optional<SocketAddress> second_address;  ///< Of the other IP version. Only the router has checked it.
 
+  /// Returns the address of the IP version of `client_ip`, or else `address`.
+  [[nodiscard]] const SocketAddress& select_address(const IpAddress& client_ip) const {
+    return second_address && second_address->ip.is_ipv4() == client_ip.is_ipv4() ? *second_address : address;
+  }
   [[nodiscard]] AnnouncerId get_announcer_id() const;
   bool operator==(const AddressClaim&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "discovery/announcer.hpp"
 
 #include "base/log.hpp"
+#include "base/random.hpp"
 
 namespace rankcast {
 namespace {
@@ -21,7 +22,25 @@ Announcer::Announcer(FaceTable& faces, AnnouncementLog& log, const RouterDiscove
       router_(&router),
       claim_{.node_id = faces.get_options().node_id,
              .address = router.options.public_address.value_or(SocketAddress{}),
-             .client_prefixes = router.options.client_prefixes} {}
+             .client_prefixes = router.options.client_prefixes},
+      second_address_nonce_(
+          SecureRandom(compute_hmac(faces.get_options().random_seed, as_byte_span("second address")))
+              .generate_integer()) {}
+
+TimePoint Announcer::check_second_address(TimePoint now, DatagramSink& sink) {
+  const std::optional<SocketAddress>& address = router_->options.second_address;
+  if (claim_.second_address == address) return kNoDeadline;
+  if (now < second_challenge_time_) return second_challenge_time_;
+  if (second_challenge_count_++ == kClaimCountBeforeWarning) {
+    log_message(
+        LogLevel::kWarning,
+        "this router does not reach itself at --public-address {}, so no client is referred to that address",
+        address->to_string());
+  }
+  sink.send_datagram({.remote = *address}, encode_address_challenge({claim_.node_id, second_address_nonce_}));
+  second_challenge_time_ = now + std::min(second_challenge_count_ * kMinClaimInterval, kMaxClaimInterval);
+  return second_challenge_time_;
+}
 
 bool Announcer::is_announced() const {
   const AnnouncementLog::Entry* entry = log_->find_entry(announcer_id_);
@@ -60,6 +79,7 @@ std::optional<LoadReport> Announcer::make_load_report(TimePoint now) {
   const PortLoad& reported = load_report_.load;
   const bool has_changed =
       load.accepts_remote_clients != reported.accepts_remote_clients ||
+      load.is_filling != reported.is_filling || load.invites_return != reported.invites_return ||
       !is_within_load_tolerance(to_seconds(reported.backlog_time), to_seconds(load.backlog_time));
   // A router without a report counts as having room, so an idle network sends none.
   const bool needs_renewal =
@@ -87,6 +107,8 @@ void Announcer::send_claim(TimePoint now, FaceId face_id) {
 }
 
 void Announcer::handle_challenge(const AddressChallenge& challenge) {
+  if (challenge.sender_id == claim_.node_id && challenge.nonce == second_address_nonce_)
+    claim_.second_address = router_->options.second_address;
   const FaceInfo* face = validator_face_id_ ? faces_->find_face(*validator_face_id_) : nullptr;
   if (face == nullptr || face->remote_node_id != challenge.sender_id || remaining_proof_count_ == 0) return;
   --remaining_proof_count_;

@@ -17,6 +17,10 @@ class Announcer {
   /// `neighbors` are the faces to the routers and origins that respond.
   void update_announcement(TimePoint now, std::span<const FaceId> neighbors);
 
+  /// Sends challenges to the router's second address until one arrives, because its neighbors may lack that
+  /// IP version. Returns the next deadline.
+  TimePoint check_second_address(TimePoint now, DatagramSink& sink);
+
   /// Returns a report if the load has changed, or if the last report is about to expire.
   std::optional<LoadReport> make_load_report(TimePoint now);
   void handle_challenge(const AddressChallenge& challenge);
@@ -36,6 +40,9 @@ class Announcer {
   int unconfirmed_claim_count_ = 0;
   int remaining_proof_count_ = 0;
   TimePoint claim_time_ = TimePoint::min();
+  uint64_t second_address_nonce_;
+  int second_challenge_count_ = 0;
+  TimePoint second_challenge_time_ = TimePoint::min();  ///< Of the next one.
   TimePoint busy_report_time_;
   LoadReport load_report_;
   TimePoint load_report_time_;

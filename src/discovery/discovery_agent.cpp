@@ -48,7 +48,8 @@ TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
   }
   return std::min({announcement_time_, flood_time_, validator_.poll(now, sink),
                    log_.remove_expired_entries(now), load_log_.remove_expired_entries(now),
-                   send_load_updates(now)});
+                   send_load_updates(now),
+                   announcer_ ? announcer_->check_second_address(now, sink) : kNoDeadline});
 }
 
 TimePoint DiscoveryAgent::send_load_updates(TimePoint now) {

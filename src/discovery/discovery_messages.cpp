@@ -53,6 +53,8 @@ void write_fields(ByteWriter& writer, const LoadUpdate& update) {
         1ms);
     output.write_varint(report.load.capacity_bps);
     write_flag(output, report.load.accepts_remote_clients);
+    write_flag(output, report.load.is_filling);
+    write_flag(output, report.load.invites_return);
   });
 }
 
@@ -67,7 +69,7 @@ LoadReport read_load_report(ByteReader& reader) {
   return {AnnouncerId{reader.read_integer<uint64_t>()},
           reader.read_varint(),
           {std::chrono::milliseconds(reader.read_varint<uint32_t>(kMaxBacklogTime / 1ms)),
-           reader.read_varint(), read_flag(reader)}};
+           reader.read_varint(), read_flag(reader), read_flag(reader), read_flag(reader)}};
 }
 
 ReferredRouter read_referred_router(ByteReader& reader) {

@@ -1,6 +1,5 @@
 #include "discovery/load_meter.hpp"
 
-#include <climits>
 #include <cmath>
 
 namespace rankcast {
@@ -9,12 +8,6 @@ namespace {
 // A router is busy from the first utilization until it falls below the second.
 constexpr double kBusyUtilization = 0.9;
 constexpr double kNormalUtilization = 0.8;
-
-Duration compute_send_time(uint64_t size_bytes, double rate_bps) {
-  if (rate_bps <= 0) return 0s;
-  return from_seconds(
-      std::min(CHAR_BIT * static_cast<double>(size_bytes) / rate_bps, to_seconds(kMaxBacklogTime)));
-}
 
 }  // namespace
 
@@ -66,12 +59,7 @@ void LoadMeter::update_overload(TimePoint now) {
 
 void LoadMeter::add_trial() {
   const std::scoped_lock lock(mutex_);
-  overload_detector_.add_move();
-}
-
-bool LoadMeter::is_rate_held() const {
-  const std::scoped_lock lock(mutex_);
-  return overload_detector_.is_rate_held();
+  overload_detector_.add_trial();
 }
 
 Overload LoadMeter::get_overload() const {
@@ -80,14 +68,13 @@ Overload LoadMeter::get_overload() const {
 }
 
 PortLoad LoadMeter::get_port_load(std::optional<double> overflow_limit_bps) const {
-  const uint64_t backlog_bytes = get_port_status().backlog_bytes;
+  const PortStatus port = get_port_status();
   const double remote_egress_bps = get_remote_load().egress_bps;
   const std::scoped_lock lock(mutex_);
-  const double capacity_bps = overload_detector_.get_capacity_bps();
-  return {
-      !is_overloaded(overload_detector_.get_overload()) ? 0s : compute_send_time(backlog_bytes, capacity_bps),
-      static_cast<uint64_t>(capacity_bps),
-      remote_egress_bps < kNormalUtilization * overflow_limit_bps.value_or(INFINITY)};
+  PortLoad load = overload_detector_.get_port_load(port);
+  load.accepts_remote_clients =
+      remote_egress_bps < kNormalUtilization * overflow_limit_bps.value_or(INFINITY);
+  return load;
 }
 
 RouterLoad LoadMeter::get_load() const {

@@ -48,9 +48,6 @@ class LoadMeter {
 
   /// Counts an offer of another router. Its trial takes rate from an aggregation link as a move does.
   void add_trial();
-
-  /// Returns whether the trials and moves have not lowered the send rate so far.
-  [[nodiscard]] bool is_rate_held() const;
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   void add_client() { ++client_count_; }
   void remove_client() { --client_count_; }

@@ -9,6 +9,9 @@ constexpr double kNearMargin = kLoadReportTolerance;
 /// Traffic between regions costs more, and must gain more.
 constexpr double kRemoteMargin = 2 * kNearMargin;
 
+/// A return lowers that traffic, so it may lose a little. It must lose less than the move away has gained.
+constexpr double kReturnMargin = -kNearMargin;
+
 /// A client verifies a suspected overload, and cannot tell a smaller gain from that of a second flow.
 constexpr double kSuspectedMargin = 1 + (2 * kNearMargin);
 
@@ -16,11 +19,30 @@ constexpr double kSuspectedMargin = 1 + (2 * kNearMargin);
 /// for this long, so the region is full again before most of them have moved.
 constexpr Duration kReturnRampTime = 60s;
 
+/// A port that is not full may have recovered, so it counts as equal to the own one, unless it was faster.
+double estimate_capacity_bps(const PortLoad& own, const PortLoad& load) {
+  const bool is_known = load.capacity_bps > 0 && load.is_full();
+  return static_cast<double>(is_known ? load.capacity_bps : std::max(load.capacity_bps, own.capacity_bps));
+}
+
 double compute_move_probability(const PortLoad& own, const PortLoad& candidate, double margin) {
-  const double gain = 1 - ((1 + margin) * to_seconds(candidate.backlog_time) / to_seconds(own.backlog_time));
-  // The same bytes add more time to a slower port.
-  if (candidate.capacity_bps == 0 || candidate.capacity_bps >= own.capacity_bps) return gain;
-  return gain * static_cast<double>(candidate.capacity_bps) / static_cast<double>(own.capacity_bps);
+  double time_s = to_seconds(candidate.backlog_time);
+  if (candidate.is_filling && candidate.capacity_bps > 0)
+    time_s *= static_cast<double>(candidate.capacity_bps) / estimate_capacity_bps(own, candidate);
+  return 1 - ((1 + margin) * time_s / to_seconds(own.backlog_time));
+}
+
+/// Without an own rate to compare with, the draw is uniform. The order of `group` is random.
+const RouterSample& draw_router(const PortLoad& own, std::span<const RouterSample> group, Random& random) {
+  const RouterSample* result = &group.front();
+  if (!own.is_full()) return *result;
+  double total_bps = 0;
+  for (const RouterSample& sample : group) {
+    const double capacity_bps = estimate_capacity_bps(own, sample.load);
+    total_bps += capacity_bps;
+    if (random.sample_uniform() * total_bps < capacity_bps) result = &sample;
+  }
+  return *result;
 }
 
 double compute_return_probability(TimePoint now, const RouterSample& candidate) {
@@ -33,29 +55,38 @@ double compute_return_probability(TimePoint now, const RouterSample& candidate) 
 }  // namespace
 
 std::optional<ReferredRouter> select_offer(TimePoint now, const RouterSample& own, Overload overload,
-                                           std::span<const RouterSample> samples, Random& random) {
+                                           ClientTurn turn, std::span<const RouterSample> samples,
+                                           Random& random) {
   if (samples.empty()) return std::nullopt;
   const int near_length = std::max(own.prefix_length, samples.front().prefix_length);
   const auto is_available = [&](const RouterSample& sample) {
     return sample.address != own.address &&
            (sample.prefix_length == near_length || sample.load.accepts_remote_clients);
   };
-  for (auto group = samples.begin(); group != samples.end();) {
-    const RouterSample& candidate = *group;
+  while (!samples.empty()) {
+    const std::span<const RouterSample> group = samples.first(
+        std::ranges::count(samples, samples.front().prefix_length, &RouterSample::prefix_length));
+    samples = samples.subspan(group.size());
+    const RouterSample& candidate = draw_router(own.load, group, random);
     double probability = 0;
     if (candidate.prefix_length > own.prefix_length) {
       probability = compute_return_probability(now, candidate);
+      if (turn == ClientTurn::kWaiting && own.load.is_full())
+        probability =
+            std::max(probability, compute_move_probability(own.load, candidate.load, kReturnMargin));
     } else if (own.load.is_full()) {
       const double margin = candidate.prefix_length < own.prefix_length ? kRemoteMargin : kNearMargin;
-      probability = compute_move_probability(own.load, candidate.load,
-                                             overload == Overload::kConfirmed ? margin : kSuspectedMargin);
+      const bool needs_large_gain = overload != Overload::kConfirmed && candidate.load.is_full();
+      probability =
+          compute_move_probability(own.load, candidate.load, needs_large_gain ? kSuspectedMargin : margin);
     }
     if (is_available(candidate) && random.sample_uniform() < probability)
       return ReferredRouter{candidate.address, candidate.prefix_length < near_length};
-    for (; group != samples.end() && group->prefix_length == candidate.prefix_length; ++group) {
-      // No client goes further while a nearer router has room.
-      if (is_available(*group) && !group->load.is_full()) return std::nullopt;
-    }
+    // No client goes further while a nearer router has room.
+    if (std::ranges::any_of(group, [&](const RouterSample& sample) {
+          return is_available(sample) && !sample.load.is_full();
+        }))
+      return std::nullopt;
   }
   return std::nullopt;
 }

@@ -29,16 +29,6 @@ constexpr Duration kClientIdleTime = 1s;
 /// A datagram with the headers of IPv6 and UDP.
 constexpr size_t kMaxIpPacketBytes = kMaxDatagramBytes + 48;
 
-// Behind full aggregation links, offers cause traffic between regions and gain nothing. So an overloaded
-// router first tries one in kTrialsPerMove clients, and each client that moves allows that many more trials.
-// Without moves, each client gets one trial per kTrialRefillTime.
-constexpr double kTrialsPerMove = 4;
-constexpr Duration kTrialRefillTime = 60s;
-constexpr Duration kTrialDuration = 3s;
-
-/// The few clients of a slowed port can all decline an offer by chance, so they get this many trials.
-constexpr double kMinRefillCount = 8;
-
 /// A group with room for one in this many routers keeps its clients.
 constexpr size_t kOfferGroupSize = 8;
 
@@ -66,19 +56,14 @@ void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   next_update_time_ = now + kNoticeUpdateInterval;
 }
 
-void OverflowService::handle_face_down(TimePoint now, FaceId face_id) {
-  const auto client = clients_.extract(face_id);
-  if (client && now < client.mapped().trial_end_time && router_->load_meter.is_rate_held())
-    trial_budget_ += kTrialsPerMove;
-}
+void OverflowService::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.erase(face_id); }
 
 TimePoint OverflowService::poll(TimePoint now) {
   if (now < next_update_time_) return next_update_time_;
-  const PortLoad load = router_->get_port_load();
   const Overload overload = router_->load_meter.get_overload();
+  const PortLoad load = router_->get_port_load();
   RemoteLoad remote_load;
   const double interval_s = to_seconds(now - std::exchange(update_time_, now));
-  update_trial_budget(overload, interval_s);
   for (auto& [face_id, client] : clients_) {
     const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
     const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
@@ -100,48 +85,27 @@ TimePoint OverflowService::poll(TimePoint now) {
   return next_update_time_;
 }
 
-void OverflowService::update_trial_budget(Overload overload, double interval_s) {
-  const auto client_count = static_cast<double>(clients_.size());
-  if (!is_overloaded(overload)) {
-    trial_budget_ = std::max(1.0, client_count / kTrialsPerMove);
-    return;
-  }
-  const double refill_count = std::max(client_count, kMinRefillCount);
-  trial_budget_ =
-      std::min(client_count, trial_budget_ + (refill_count * interval_s / to_seconds(kTrialRefillTime)));
-  const PortStatus port = router_->load_meter.get_port_status();
-  limited_count_ =
-      std::ranges::count_if(clients_, [this](const auto& entry) { return is_limited(entry.first); });
-  excess_fraction_ = port.demand_bps > port.send_bps ? 1 - (port.send_bps / port.demand_bps) : 0;
-}
-
-bool OverflowService::is_limited(FaceId face_id) const {
-  return std::isfinite(faces_->find_face(face_id)->send_rate_limit_pps);
-}
-
 std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const PortLoad& load,
                                                           Overload overload, FaceId face_id, Client& client) {
   const DiscoveryOptions& options = router_->options;
-  // A client that is served without a limit seldom follows an offer, so the others get the trials first.
-  const double required_budget =
-      excess_fraction_ * static_cast<double>(is_limited(face_id) ? 1 : 1 + limited_count_);
-  const bool may_cause_trial = trial_budget_ >= required_budget && now >= client.trial_end_time;
-  if (!options.has_settings() || (is_overloaded(overload) && !may_cause_trial)) return std::nullopt;
-  const IpAddress& client_ip = faces_->find_face(face_id)->path.remote.ip;
+  if (!options.has_settings()) return std::nullopt;
+  const FaceInfo& face = *faces_->find_face(face_id);
+  const IpAddress& client_ip = face.path.remote.ip;
   const std::vector<RouterSample> samples =
       router_->referral_table.sample_router_groups(now, client_ip, kOfferGroupSize, random_);
-  const RouterSample own{.address = options.public_address.value_or(SocketAddress{}),
+  const auto own_sample = std::ranges::find_if(
+      samples, [&](const RouterSample& sample) { return options.is_own_address(sample.address); });
+  const RouterSample own{.address = own_sample == samples.end() ? SocketAddress{} : own_sample->address,
                          .prefix_length = find_longest_match(options.client_prefixes, client_ip),
                          .load = load};
   client.is_remote = !samples.empty() && samples.front().prefix_length > own.prefix_length;
   client.offer_time = now + (load.is_full() || client.is_remote
                                  ? std::max(kMinOfferInterval, load.backlog_time / kOfferCountPerBacklogTime)
                                  : kIdleOfferInterval);
-  const std::optional<ReferredRouter> offer = select_offer(now, own, overload, samples, random_);
-  if (!offer || !is_overloaded(overload)) return offer;
-  trial_budget_ -= excess_fraction_;
-  router_->load_meter.add_trial();
-  client.trial_end_time = now + kTrialDuration;
+  const ClientTurn turn =
+      std::isfinite(face.send_rate_limit_pps) ? ClientTurn::kWaiting : ClientTurn::kServed;
+  const std::optional<ReferredRouter> offer = select_offer(now, own, overload, turn, samples, random_);
+  if (offer && is_overloaded(overload)) router_->load_meter.add_trial();
   return offer;
 }
 

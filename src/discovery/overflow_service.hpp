@@ -20,7 +20,6 @@ class OverflowService final : private FaceListener {
   struct Client {
     LoadNotice notice;         ///< The last one, without its offer.
     TimePoint offer_time;      ///< Of the next draw.
-    TimePoint trial_end_time;  ///< A client that leaves before has followed an offer.
     uint64_t sent_bytes = 0;   ///< IP bytes, at the last update.
     uint64_t slice_count = 0;  ///< Sent, at the last update.
     TimePoint data_time;       ///< Of the last update that followed a slice, or the start of the session.
@@ -30,9 +29,6 @@ class OverflowService final : private FaceListener {
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
-  /// Returns whether ordered service limits the face, because it waits or is the last admitted one.
-  [[nodiscard]] bool is_limited(FaceId face_id) const;
-  void update_trial_budget(Overload overload, double interval_s);
 
   /// Also updates `client.is_remote`.
   std::optional<ReferredRouter> make_offer(TimePoint now, const PortLoad& load, Overload overload,
@@ -45,9 +41,6 @@ class OverflowService final : private FaceListener {
   std::map<FaceId, Client> clients_;
   TimePoint update_time_;
   TimePoint next_update_time_ = kNoDeadline;
-  double trial_budget_ = 0;     ///< The trials that the offers of the overloaded router may still cause.
-  double excess_fraction_ = 0;  ///< Of the demand. About that part of the clients follows an offer.
-  ptrdiff_t limited_count_ = 0;
   uint64_t offer_count_ = 0;
   uint64_t remote_bytes_ = 0;
 };

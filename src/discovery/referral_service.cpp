@@ -22,7 +22,7 @@ Referral make_referral(TimePoint now, RouterDiscovery& router, const IpAddress& 
   std::vector<RouterSample> samples =
       router.referral_table.sample_routers(now, client_ip, kNearRouterCount, kRemoteRouterCount, random);
   if (samples.empty()) return referral;
-  const auto is_self = [&](const RouterSample& sample) { return sample.address == options.public_address; };
+  const auto is_self = [&](const RouterSample& sample) { return options.is_own_address(sample.address); };
   std::ranges::stable_sort(samples, {}, [&](const RouterSample& sample) {
     return std::pair(
         -sample.prefix_length,

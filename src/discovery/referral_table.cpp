@@ -17,8 +17,11 @@ const std::vector<std::string>& CheckedAnnouncement::get_signer_names() const {
 
 void ReferralTable::add_router(const AnnouncementPointer& announcement) {
   const std::scoped_lock lock(mutex_);
-  family_routers_[get_family_index(announcement->get_claim().address.ip)].push_back(announcement);
-  for (const IpPrefix& prefix : announcement->get_claim().client_prefixes) {
+  const AddressClaim& claim = announcement->get_claim();
+  family_routers_[get_family_index(claim.address.ip)].push_back(announcement);
+  if (claim.second_address)
+    family_routers_[get_family_index(claim.second_address->ip)].push_back(announcement);
+  for (const IpPrefix& prefix : claim.client_prefixes) {
     prefix_routers_[prefix].push_back(announcement);
     prefix_lengths_.set(prefix.length);
   }
@@ -27,7 +30,7 @@ void ReferralTable::add_router(const AnnouncementPointer& announcement) {
 void ReferralTable::remove_router(const AnnouncementPointer& announcement) {
   const std::scoped_lock lock(mutex_);
   states_.erase(announcement);
-  std::erase(family_routers_[get_family_index(announcement->get_claim().address.ip)], announcement);
+  for (std::vector<AnnouncementPointer>& routers : family_routers_) std::erase(routers, announcement);
   for (const IpPrefix& prefix : announcement->get_claim().client_prefixes) {
     std::erase(prefix_routers_[prefix], announcement);
     if (prefix_routers_[prefix].empty()) prefix_routers_.erase(prefix);
@@ -44,6 +47,7 @@ void ReferralTable::set_port_load(const AnnouncementPointer& announcement, TimeP
   const std::scoped_lock lock(mutex_);
   RouterState& state = states_[announcement];
   if (state.load.is_full() && !load.is_full()) state.full_end_time = now;
+  if (load.invites_return) state.full_end_time = TimePoint::min();
   state.load = load;
   state.load_expiry_time = expiry_time;
 }
@@ -73,9 +77,9 @@ std::vector<RouterSample> ReferralTable::draw_routers(TimePoint now, const IpAdd
     for (size_t index = 0; index < std::min(routers.size(), kMaxDrawsPerGroup) && samples.size() < max_count;
          ++index) {
       std::swap(routers[index], routers[index + random.sample_below(routers.size() - index)]);
-      const SocketAddress& address = routers[index]->get_claim().address;
+      const SocketAddress& address = routers[index]->get_claim().select_address(client_ip);
       if (std::ranges::count(samples, address, &RouterSample::address) == 0 && routers[index]->is_valid())
-        samples.push_back(make_sample(now, routers[index], prefix_length));
+        samples.push_back(make_sample(now, routers[index], {address, prefix_length}));
     }
   };
   const int min_length = client_ip.is_ipv4() ? kIpv4MappedPrefixLength : 0;
@@ -89,13 +93,14 @@ std::vector<RouterSample> ReferralTable::draw_routers(TimePoint now, const IpAdd
 }
 
 RouterSample ReferralTable::make_sample(TimePoint now, const AnnouncementPointer& announcement,
-                                        int prefix_length) const {
-  RouterSample sample{announcement->get_claim().address, prefix_length};
+                                        RouterSample sample) const {
   const auto item = states_.find(announcement);
   if (item == states_.end()) return sample;
   const RouterState& state = item->second;
   sample.is_busy = now < state.busy_end_time;
-  sample.load = now < state.load_expiry_time ? state.load : PortLoad{.capacity_bps = state.load.capacity_bps};
+  sample.load = now < state.load_expiry_time
+                    ? state.load
+                    : PortLoad{.capacity_bps = state.load.is_filling ? 0 : state.load.capacity_bps};
   sample.full_end_time = state.full_end_time;
   return sample;
 }

@@ -75,8 +75,10 @@ class ReferralTable {
   /// `get_max_count` receives the number of samples before each group, and returns the most after it.
   std::vector<RouterSample> draw_routers(TimePoint now, const IpAddress& client_ip, Random& random,
                                          const std::function<size_t(size_t)>& get_max_count);
+
+  /// Returns `sample` with the load of the router.
   [[nodiscard]] RouterSample make_sample(TimePoint now, const AnnouncementPointer& announcement,
-                                         int prefix_length) const;
+                                         RouterSample sample) const;
 
   std::mutex mutex_;
   std::map<IpPrefix, std::vector<AnnouncementPointer>> prefix_routers_;

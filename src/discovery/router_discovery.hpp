@@ -15,7 +15,12 @@ struct DiscoveryOptions {
   /// Returns the CPU time of the calling thread. Without it, only the egress limit makes the router busy.
   std::function<Duration()> get_thread_cpu_time;
 
-  std::optional<double> overflow_limit_bps;  ///< Caps the IP traffic to remote clients.
+  std::optional<double> overflow_limit_bps;     ///< Caps the IP traffic to remote clients.
+  std::optional<SocketAddress> second_address;  ///< A public address of the other IP version.
+
+  [[nodiscard]] bool is_own_address(const SocketAddress& address) const {
+    return address == public_address || address == second_address;
+  }
 
   /// A router without settings was chosen deliberately, such as a cache in the client's own network.
   [[nodiscard]] bool has_settings() const { return public_address || !client_prefixes.empty(); }

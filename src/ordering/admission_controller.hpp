@@ -15,6 +15,11 @@ struct PortSample {
   double demand_rate = 0;  ///< What the links of all consoles could take, those of the waiting ones included.
   double backlog_bytes = 0;
   double cpu_load = 0;  ///< Of the worker of each face, on average. See BurstScaler::get_load().
+
+  // For PortStatus.
+  double backlogged_rate = 0;  ///< `demand_rate` without its limits for each console.
+  double link_rate = 0;        ///< Also counts the links of the faces whose queues run empty.
+  size_t console_count = 0;
 };
 
 class AdmissionController {

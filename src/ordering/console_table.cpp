@@ -87,6 +87,7 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
 
 void ConsoleTable::add_undeclared_face(const FaceReport& report) {
   totals_.demand_rate += report.goodput;
+  totals_.link_rate += report.goodput;
   if (report.goodput > 0) undeclared_fetches_.push_back({kUndeclaredGrowth * report.goodput, 1, INFINITY});
 }
 
@@ -121,6 +122,7 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
   if (has_exceeded_size(console, *report.demand)) {
     add_undeclared_face(report);
   } else {
+    totals_.link_rate += free_rate;
     console.demand_rate += report.is_backlogged ? free_rate : std::min(free_rate, report.goodput);
   }
   console.fetch.max_rate = std::max({to_byte_rate(demand.console_rate_bps), console.mean_goodput, 1.0});
@@ -139,10 +141,13 @@ std::vector<Console*> ConsoleTable::list_connected_consoles() {
 
 PortSample ConsoleTable::add_demands(double capacity) {
   std::vector<Console*> consoles = list_connected_consoles();
+  totals_.backlogged_rate = totals_.demand_rate;
+  totals_.console_count = consoles.size();
   if (consoles.empty()) return totals_;
   const double max_bytes = compute_outlier_limit(consoles, &Console::get_remaining_bytes);
   const double max_rate = std::min(capacity, compute_outlier_limit(consoles, &Console::demand_rate));
   for (Console* console : consoles) {
+    totals_.backlogged_rate += console->demand_rate;
     console->demand_rate = std::min(console->demand_rate, max_rate);
     totals_.demand_rate += console->demand_rate;
     totals_.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);

@@ -78,8 +78,10 @@ void PortScheduler::update_schedule(TimePoint now) {
              .rate_bps = CHAR_BIT * admission_.get_capacity(),
              .is_rate_confirmed = admission_.is_rate_confirmed(),
              .send_bps = CHAR_BIT * admission_.get_goodput(),
-             .demand_bps = CHAR_BIT * sample.demand_rate,
-             .backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes))};
+             .demand_bps = CHAR_BIT * sample.backlogged_rate,
+             .link_bps = CHAR_BIT * sample.link_rate,
+             .backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes)),
+             .console_count = sample.console_count};
   if (status_.is_full) model_end_time_ = now + kModelLifetime;
   if (now < model_end_time_ && admission_.get_capacity() > 0) {
     deadlines_.update_deadlines(now, interval_s, admission_.get_capacity(), table_);

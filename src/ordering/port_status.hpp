@@ -16,8 +16,10 @@ struct PortStatus {
   bool is_rate_confirmed = false;  ///< The port has stayed full while most of the excess demand waited.
   double send_bps = 0;             ///< The mean of the last second.
   double demand_bps = 0;  ///< What the links of all consoles could take, those of the waiting ones included.
+  double link_bps = 0;    ///< Also counts the links of the consoles for which the router has no data queued.
   uint64_t backlog_bytes = 0;  ///< What this router has yet to send for the running fetches.
-  size_t served_count = 0;     ///< Consoles.
+  size_t console_count = 0;
+  size_t served_count = 0;  ///< Consoles.
   size_t waiting_count = 0;
 
   /// Returns the time in which the port sends its backlog, or 0 unless it is full. A new console whose fetch

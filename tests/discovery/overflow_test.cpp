@@ -20,14 +20,15 @@ RouterSample make_router(uint8_t number, int prefix_length, Duration backlog_tim
 
 /// Returns the fraction of the clients of `routers[own_index]` that is offered each of `routers`.
 std::vector<double> measure_offers(const std::vector<RouterSample>& routers, size_t own_index = 0,
-                                   Overload overload = Overload::kConfirmed) {
+                                   Overload overload = Overload::kConfirmed,
+                                   ClientTurn turn = ClientTurn::kServed) {
   Random random(1);
   std::vector<double> fractions(routers.size());
   std::vector<RouterSample> samples = routers;
   for (int count = 0; count < kTrialCount; ++count) {
     std::ranges::shuffle(samples, random);
     std::ranges::stable_sort(samples, std::greater(), &RouterSample::prefix_length);
-    if (const auto offer = select_offer(kNow, routers[own_index], overload, samples, random)) {
+    if (const auto offer = select_offer(kNow, routers[own_index], overload, turn, samples, random)) {
       const auto router = std::ranges::find(routers, offer->address, &RouterSample::address);
       EXPECT_EQ(offer->is_remote, router->prefix_length < samples.front().prefix_length);
       fractions.at(router - routers.begin()) += 1.0 / kTrialCount;
@@ -85,9 +86,33 @@ TEST(OfferPolicyTest, PrefersAShorterPrefixToNone) {
               has_fractions({0, 1, 0}));
 }
 
-TEST(OfferPolicyTest, SendsFewerClientsToASlowerPort) {
-  EXPECT_THAT(measure_offers({make_router(0, kNearLength, 100s, 40'000), make_router(1, -1, 0s, 10'000)}),
-              has_fractions({0, 0.25}));
+TEST(OfferPolicyTest, OneStepBalancesUnequalPorts) {
+  const std::vector<RouterSample> routers{make_router(0, kNearLength, 1000s, 20),
+                                          make_router(1, kNearLength, 1ms, 10),
+                                          make_router(2, kNearLength, 0s, 70)};
+  EXPECT_THAT(measure_offers(routers), has_fractions({0, 0.1, 0.7}));
+}
+
+TEST(OfferPolicyTest, ClientsAlsoReturnToARouterOfUnknownRate) {
+  EXPECT_THAT(measure_offers(
+                  {make_router(0, -1), make_router(1, kNearLength, 10s, 1000), make_router(2, kNearLength)}),
+              has_fractions({0, 0, 0.5}));
+}
+
+TEST(OfferPolicyTest, FillingPortCountsAsEqualToTheOwnOne) {
+  RouterSample filling = make_router(1, -1, 200s, 10'000);
+  filling.load.is_filling = true;
+  for (const Overload overload : {Overload::kSuspected, Overload::kConfirmed}) {
+    EXPECT_THAT(measure_offers({make_router(0, kNearLength, 100s, 40'000), filling}, 0, overload),
+                has_fractions({0, 0.4}));
+  }
+}
+
+TEST(OfferPolicyTest, WaitingClientsReturnToAFullRegionWithAShorterBacklog) {
+  const std::vector routers{make_router(0, -1, 100s), make_router(1, kNearLength, 75s)};
+  EXPECT_THAT(measure_offers(routers, 0, Overload::kConfirmed, ClientTurn::kWaiting),
+              has_fractions({0, 0.325}));
+  EXPECT_THAT(measure_offers(routers), testing::Each(0));
 }
 
 TEST(OfferPolicyTest, RouterAtItsOverflowLimitGetsOnlyItsOwnRegion) {
@@ -111,7 +136,9 @@ TEST(OfferPolicyTest, ClientsReturnGraduallyOnceTheirRegionHasRoom) {
 class OverloadDetectorTest : public testing::Test {
  public:
   /// Returns the fraction of `duration` in which the detector reports an overload.
-  double add_samples(Duration duration, const PortStatus& port) {
+  double add_samples(Duration duration, PortStatus port) {
+    port.link_bps = std::max(port.link_bps, port.demand_bps);
+    port.console_count = console_count;
     constexpr Duration kInterval = 250ms;
     Duration overload_time{};
     for (const TimePoint end_time = now + duration; now < end_time; now += kInterval) {
@@ -122,6 +149,7 @@ class OverloadDetectorTest : public testing::Test {
   }
 
   TimePoint now = kNow;
+  size_t console_count = 20;
   OverloadDetector detector;
 };
 
@@ -136,15 +164,16 @@ TEST_F(OverloadDetectorTest, OverloadEndsAtOnceWithRoomAndLaterAtAFullPort) {
     add_samples(2s, {.send_bps = 100, .demand_bps = 1000});
     EXPECT_EQ(add_samples(60s, {.send_bps = 100, .demand_bps = 150}), 1);
     EXPECT_EQ(detector.get_overload(), Overload::kSuspected);
+    EXPECT_EQ(detector.get_port_load({}).capacity_bps, 100);
     EXPECT_EQ(add_samples(10s, {.send_bps = send_bps, .demand_bps = send_bps}), expected_fraction);
-    EXPECT_EQ(detector.get_capacity_bps(), 100);
+    EXPECT_EQ(detector.get_port_load({}), PortLoad{}) << "the port may have recovered";
   }
 }
 
 TEST_F(OverloadDetectorTest, ReportsRoomForDoublingTimesIfMovesLowerTheSendRate) {
   add_samples(2s, {.send_bps = 100, .demand_bps = 300});
-  for (const Duration delay : {16s, 32s}) {
-    detector.add_move();
+  for (const Duration delay : {32s, 64s}) {
+    detector.add_trial();
     EXPECT_EQ(add_samples(10s, {.send_bps = 95, .demand_bps = 250}), 1);
     add_samples(2s, {.send_bps = 70, .demand_bps = 210});
     EXPECT_EQ(add_samples(delay - 2s, {.send_bps = 100, .demand_bps = 300}), 0);
@@ -154,9 +183,53 @@ TEST_F(OverloadDetectorTest, ReportsRoomForDoublingTimesIfMovesLowerTheSendRate)
 
 TEST_F(OverloadDetectorTest, FollowsAPortThatSlowsToATenth) {
   add_samples(5s, {.send_bps = 100, .demand_bps = 300});
-  detector.add_move();
+  detector.add_trial();
+  add_samples(5s, {.send_bps = 100, .demand_bps = 300});
   EXPECT_EQ(add_samples(5s, {.send_bps = 10, .demand_bps = 300}), 1);
-  EXPECT_EQ(detector.get_capacity_bps(), 10);
+  EXPECT_EQ(detector.get_port_load({}).capacity_bps, 10);
+}
+
+TEST_F(OverloadDetectorTest, SteepFallDuringTheFirstTrialsRefutesOnlyIfTheRateReturns) {
+  add_samples(2s, {.send_bps = 100, .demand_bps = 300});
+  detector.add_trial();
+  add_samples(2s, {.send_bps = 10, .demand_bps = 300});
+  EXPECT_TRUE(detector.get_port_load({}).invites_return);
+  add_samples(4s, {.send_bps = 10, .demand_bps = 300});
+  EXPECT_EQ(detector.get_overload(), Overload::kSuspected)
+      << "the rate has not returned, so the port has slowed";
+}
+
+TEST_F(OverloadDetectorTest, HigherRateEndsARefutation) {
+  add_samples(2s, {.send_bps = 100, .demand_bps = 300});
+  detector.add_trial();
+  add_samples(2s, {.send_bps = 70, .demand_bps = 300});
+  EXPECT_EQ(add_samples(10s, {.send_bps = 100, .demand_bps = 300}), 0);
+  EXPECT_GT(add_samples(2s, {.send_bps = 200, .demand_bps = 900}), 0);
+}
+
+TEST_F(OverloadDetectorTest, PortThatIsFasterOrHalfIdleInvitesTheReturn) {
+  for (const double send_bps : {150, 40}) {
+    add_samples(2s, {.send_bps = 100, .demand_bps = 300});
+    EXPECT_FALSE(detector.get_port_load({}).invites_return);
+    add_samples(500ms, {.send_bps = send_bps, .demand_bps = send_bps});
+    EXPECT_TRUE(detector.get_port_load({}).invites_return) << send_bps;
+  }
+}
+
+TEST_F(OverloadDetectorTest, FallBelowHalfALinkRefutesNothing) {
+  console_count = 3;
+  add_samples(2s, {.send_bps = 100, .demand_bps = 600});
+  detector.add_trial();
+  EXPECT_EQ(add_samples(5s, {.send_bps = 70, .demand_bps = 600}), 1);
+}
+
+TEST_F(OverloadDetectorTest, ReportsItsBacklogWhileItFills) {
+  const PortStatus port{.send_bps = 80, .demand_bps = 80, .link_bps = 400, .backlog_bytes = 1000};
+  add_samples(500ms, port);
+  EXPECT_EQ(detector.get_port_load(port),
+            (PortLoad{.backlog_time = 100s, .capacity_bps = 80, .is_filling = true}));
+  EXPECT_EQ(add_samples(5s, port), 0);
+  EXPECT_EQ(detector.get_port_load(port), PortLoad{}) << "no face has data queued";
 }
 
 TEST_F(OverloadDetectorTest, WaitingConsolesConfirmTheOverload) {

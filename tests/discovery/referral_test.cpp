@@ -54,6 +54,29 @@ TEST_F(ReferralTest, RedirectsToTheLongestPrefixAndPutsBusyRoutersLast) {
   for (int count = 0; count < 10; ++count) EXPECT_EQ(refer_client(), expected);
 }
 
+TEST_F(ReferralTest, NamesTheAddressOfTheClientsIpVersion) {
+  const IpAddress client_ip{{0x20, 0x01, 0x0D, 0xB8, 1}};
+  const SocketAddress ipv6_address{{{0x20, 0x01, 0x0D, 0xB8, 2}}, 7000};
+  AddressClaim claim = make_announcement(1, 24).claim;
+  claim.client_prefixes.push_back(IpPrefix::from_address(client_ip, 48));
+  claim.second_address = ipv6_address;
+  sign_claim(claim, *make_identity(1));
+  const Announcement announcement{claim, countersign_claim(claim, *validator), kAnnouncementLifetime};
+  EXPECT_EQ(parse_discovery_message_as<Announcement>(MessageChannel::kDiscovery,
+                                                     encode_discovery_message(announcement)),
+            announcement);
+  const AnnouncerId announcer_id = add_announcement(announcement);
+  EXPECT_THAT(refer_client().routers, ElementsAre(ReferredRouter{make_address(1)}));
+  for (const IpAddress& ip : {client_ip, IpAddress{{0x20, 0x02}}})
+    EXPECT_THAT(make_referral(now, router, ip, random).routers, ElementsAre(ReferredRouter{ipv6_address}));
+  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  EXPECT_THAT(make_referral(now, router, client_ip, random).routers, IsEmpty());
+
+  Announcement changed = announcement;
+  changed.claim.second_address->port = 7001;
+  EXPECT_FALSE(CheckedAnnouncement(changed, validator).is_valid());
+}
+
 TEST_F(ReferralTest, KeepsAnEqualShareOfTheClientsOfItsPrefix) {
   router.options = {make_address(1), {IpPrefix::from_ipv4(kClientIp, 24)}};
   for (uint8_t number = 1; number <= 4; ++number) add_announcement(make_announcement(number, 24));
@@ -169,7 +192,7 @@ TEST_F(ReferralTest, MessagesRoundTripAndRejectTruncation) {
   for (const DiscoveryMessage& message : std::vector<DiscoveryMessage>{
            refer_client(), announcement.claim, AddressProof{7}, announcement, Withdrawal{AnnouncerId{3}, 4},
            BusyReport{AnnouncerId{5}}, RouterDrainRequest{}, RouterDrainStatus{6},
-           LoadUpdate{{{AnnouncerId{7}, 8, {9s, 10, false}}}},
+           LoadUpdate{{{AnnouncerId{7}, 8, {9s, 10, false, true, true}}}},
            LoadNotice{Overload::kSuspected, 11, ReferredRouter{make_address(12), true}}}) {
     Bytes bytes = encode_discovery_message(message);
     EXPECT_EQ(parse_discovery_message(MessageChannel::kDiscovery, bytes), message);

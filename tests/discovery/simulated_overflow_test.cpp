@@ -38,7 +38,7 @@ SEEDED_TEST(SimulatedOverflowTest, FullRegionUsesTheIdleOnes) {
 SEEDED_TEST(SimulatedOverflowTest, ConsolesOfASlowedPortMove) {
   const SimulatedRun run = simulate_regions("count = 12", "",
                                             "{group = 'edge', action = 'set_rate', regions = [2], egress = "
-                                            "true, rate_multiplier = 0.25, at_s = 6}");
+                                            "true, rate_multiplier = 0.1, at_s = 6}");
   assert_fetches_succeed(run, "pooled_stretch");
   EXPECT_LT(run.get_metric("last_finish_ratio"), 1.25) << run.summary;
 }
@@ -53,7 +53,7 @@ SEEDED_TEST(SimulatedOverflowTest, ConsolesBehindFullAggregationLinksReturn) {
   const SimulatedRun run = simulate_regions(
       "count = 12, regions = [0]", ", shared_link_class = 'aggregation', clients_per_shared_link = 6");
   assert_fetches_succeed(run, "pooled_stretch");
-  EXPECT_LT(run.get_metric("remote_byte_ratio"), 0.2) << "about half if the router keeps its suspicion";
+  EXPECT_LT(run.get_metric("remote_byte_ratio"), 0.1) << "about half if the router keeps its suspicion";
 }
 
 }  // namespace

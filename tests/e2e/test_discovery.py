@@ -56,6 +56,24 @@ def test_address_of_a_third_party_is_not_announced(network):
         assert sizes_bytes == {21}
 
 
+def test_second_address_of_a_third_party_is_not_announced(network):
+    network.start_origins()
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as third_party:
+        third_party.bind(("::1", 0))
+        address = f"[::1]:{third_party.getsockname()[1]}"
+        router = start_public_router(network, "::1/128", "--public-address", address)
+        wait_for_announcements(router, 1)
+        wait_until(lambda: f"does not reach itself at --public-address {address}" in router.read_stderr(),
+                   "a warning")
+
+
+def test_two_public_addresses_of_one_ip_version_are_refused(network):
+    result = run_rankcast("router", "--listen", "127.0.0.1:0", "--trust", network.keys.public_key,
+                          "--network-key", network.keys.network_key, "--public-address", "127.0.0.1:1",
+                          "--public-address", "127.0.0.2:1", expected_code=2)
+    assert "one address of each IP version" in result.stderr
+
+
 def test_drain_moves_a_running_fetch_and_waits_for_a_pinned_one(network):
     network.start_origins()
     content = network.publish_content(16 * SIZE_BYTES)
