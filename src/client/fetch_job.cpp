@@ -34,15 +34,12 @@ std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
 }
 
 /// Returns the bytes that the fetch has yet to receive, or 0 while that is unknown. Compression and deltas
-/// make them fewer than the missing bytes of the output, so an output that unpacks announces its generations.
-uint64_t estimate_remaining_download(const FetchProgress& progress, bool is_unpacked,
-                                     std::optional<size_t> announced_count, size_t requested_count) {
+/// make them fewer than the missing bytes of the output, so such an output announces its generations.
+uint64_t estimate_remaining_download(const FetchProgress& progress, std::optional<size_t> announced_count,
+                                     size_t requested_count) {
   if (progress.size_bytes <= progress.verified_bytes) return 0;
   const uint64_t missing_bytes = *progress.size_bytes - progress.verified_bytes;
-  // At a crowded port, the first generation can take 10 s.
-  const bool has_started =
-      progress.verified_bytes > progress.resumed_bytes || (!is_unpacked && requested_count > 0);
-  if (!announced_count) return has_started ? missing_bytes : 0;
+  if (!announced_count) return progress.verified_bytes > progress.resumed_bytes ? missing_bytes : 0;
   // The first rounds of a chain of deltas verify no byte of the output.
   return std::min(missing_bytes, uint64_t{*announced_count + requested_count} * kGenerationBytes);
 }
@@ -379,8 +376,7 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
     paths_->set_remaining_bytes(*progress.size_bytes -
                                 std::min(*progress.size_bytes, progress.verified_bytes));
     paths_->set_download_size(received_bytes_,
-                              estimate_remaining_download(progress, output_->get_progress().has_value(),
-                                                          announced_count_, requested_count_));
+                              estimate_remaining_download(progress, announced_count_, requested_count_));
   }
   apply_back_pressure();
   const TimePoint path_deadline =
