@@ -1,7 +1,7 @@
-"""Detects this fault: an IPv6-only console fetches from the bootstrap router, although a dual-stack router has
-its prefix. The origins, which validate the routers' addresses, have only IPv4.
+"""Detects this fault: an IPv6-only console fetches from the bootstrap router, although a dual-stack router
+has its prefix. The origins, which validate the routers' addresses, have only IPv4.
 
-Expected: the console uses the IPv6 address of `edge`. With CONTROL=1, it has only IPv4, and uses that address.
+Expected: the console uses the IPv6 address of `edge`. With CONTROL=1, it has only IPv4, and uses that.
 """
 
 import os
