@@ -23,6 +23,10 @@ constexpr Duration kMinOverloadRetryDelay = 32s;
 constexpr int kMaxOverloadRetryDoublings = 3;
 constexpr double kMaxRefutedGrowth = 1.5;
 
+/// With more demand, the rate of a slow port varies as much as trials would lower it. A false refutation then
+/// idles all other ports, whereas a missing one only costs traffic between regions.
+constexpr double kMaxRefutedLoad = 5;
+
 bool exceeds_rate(double demand_bps, double rate_bps) {
   return rate_bps > 0 && demand_bps > kMinOverloadRatio * rate_bps;
 }
@@ -42,7 +46,8 @@ bool OverloadDetector::is_overload_refuted(TimePoint now, const PortStatus& port
   const double mean_link_bps = port.link_bps / static_cast<double>(std::max<size_t>(port.console_count, 1));
   const double min_fall_bps =
       std::max((1 - (kFullFraction * kFullFraction)) * reference_bps_, mean_link_bps / 2);
-  if (!has_trials_ || reference_bps_ - port.send_bps <= min_fall_bps) held_time_ = now;
+  const bool is_testable = has_trials_ && port.demand_bps <= kMaxRefutedLoad * reference_bps_;
+  if (!is_testable || reference_bps_ - port.send_bps <= min_fall_bps) held_time_ = now;
   return now >= held_time_ + kProbePeriod;
 }
 
@@ -60,6 +65,7 @@ void OverloadDetector::update_refutation(TimePoint now, const PortStatus& port) 
     retry_time_ = now;
   // A much higher rate goes to consoles on other links, which can fill the port.
   if (port.send_bps > kMaxRefutedGrowth * refuted_bps_) retry_time_ = now;
+  if (port.demand_bps > kMaxRefutedLoad * refuted_bps_) retry_time_ = now;
 }
 
 void OverloadDetector::add_sample(TimePoint now, const PortStatus& port) {

@@ -218,9 +218,16 @@ TEST_F(OverloadDetectorTest, PortThatIsFasterOrHalfIdleInvitesTheReturn) {
 
 TEST_F(OverloadDetectorTest, FallBelowHalfALinkRefutesNothing) {
   console_count = 3;
-  add_samples(2s, {.send_bps = 100, .demand_bps = 600});
+  add_samples(2s, {.send_bps = 100, .demand_bps = 400});
   detector.add_trial();
-  EXPECT_EQ(add_samples(5s, {.send_bps = 70, .demand_bps = 600}), 1);
+  EXPECT_EQ(add_samples(5s, {.send_bps = 70, .demand_bps = 400}), 1);
+}
+
+TEST_F(OverloadDetectorTest, FallUnderTenfoldDemandRefutesNothing) {
+  console_count = 100;
+  add_samples(2s, {.send_bps = 100, .demand_bps = 1000});
+  detector.add_trial();
+  EXPECT_EQ(add_samples(5s, {.send_bps = 70, .demand_bps = 1000}), 1);
 }
 
 TEST_F(OverloadDetectorTest, ReportsItsBacklogWhileItFills) {
