@@ -14,9 +14,11 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Ordered service](ordered-service.md)
 - [Where ordered service lost time](order-losses.md)
 - [Overflow: using the ports of other regions](overflow.md)
+- [Offers: why moves were late, missing or too many](overflow-offers.md)
 - [Choosing among the routers of a path](router-selection.md)
 - [One selector for routers and transports](endpoint-selector.md)
 - [Announcements and referrals](discovery.md)
+- [A public address of each IP version](second-address.md)
 - [Failover, backup paths, budgets and the rate limit](client-paths.md)
 - [Path scheduling and the end of a fetch](path-scheduling.md)
 - [One deadline per Interest](interest-deadlines.md)

@@ -109,6 +109,8 @@ These figures include the gain of ordered service.
 
 ## What stands in the way
 
+[overflow-offers.md](overflow-offers.md) and [second-address.md](second-address.md) have the later work on these.
+
 - **The first 4 to 7 s.** A console measures its link for 0.8 s, the router needs two more seconds for a steady rate, and the trials take two or three waves. With 20 s of content, arrivals within 2 s and a crowd that
   exactly fills all four ports, Last was 1.26 to 1.36 before the last three changes.
 - **Trials behind slow aggregation links** still cross regions; see the table. A candidate that reported the probes' pulses on its path would tell a shared link from a port without taking any rate.
