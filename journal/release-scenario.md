@@ -52,7 +52,7 @@ One run each of `run_release.py local`, on real processes. No fetch failed in th
 
 | Zones, shards, cores per shard | Ports per core, Mbit/s | Bytes that crossed | p99 lag, ms | Harness / nodes, µs per slice |
 |---|---|---|---|---|
-| 2, 4, 1; 72 consoles | 300 | 50% | 0.7 | 14 / 16 |
+| 2, 4, 1; 72 consoles | 300 | 50% | 0.7 | 15 / 16 |
 | 1, 4, 8; the real rates | 940 | | 138 in the last shard: overloaded | |
 | 1, 6, 5; 56% of the real rates | 560 | 67% | 189, while the host withheld 22% of all CPU time | 9.5 / 3.5 |
 
