@@ -48,7 +48,9 @@ Stalls of 25 ms at the receiver, every 0.1 to 1 s, cost at most 1%. At the sende
 On real processes, with a router that SIGSTOP held for a fifth of the time, a fetch of 17.3 s took 17.9, 18.5 and 18.9 s (20.2, 20.4 and 20.5 s before).
 
 Catching up is a flag in the congestion report. As a rule of the sender it also applied after idle time, and in crowds it lowered the slowest face from 0.74 to 0.56 of the mean, with up to 12% drops.
-A sender seems late until it has received a higher rate, so start-up first counted as stalls. Shared links and buffers of 10 ms have no reserve, and keep 0.84 in the worst case.
+A sender seems late until it has received a higher rate, so start-up first counted as stalls. Shared links have no reserve, and a buffer of 10 ms cannot hold one; they keep 0.83 to 0.84 in the worst case.
+
+In one real run on fully busy cores, a console took 78% of a CoDel link from one CUBIC flow. In four further runs it took 59 to 64%, as without the reserve (54 to 63%). We did not trace that run, and the reserve may have caused it.
 
 ## Long bursts
 
