@@ -47,7 +47,7 @@ def make_parameter(path):
         if re.search(pattern, path.read_text()):
             marks.append(pytest.mark.skipif(not os.path.exists(device), reason=f"needs {device}"))
     if path.stem in (path.parent / "known_failures.txt").read_text().split():
-        marks.append(pytest.mark.xfail(raises=FaultDetected, reason="see the README's known issues"))
+        marks.append(pytest.mark.xfail(raises=FaultDetected, reason="see docs/known-issues.md"))
     return pytest.param(path, id=f"{path.parent.name}-{path.stem}", marks=marks)
 
 

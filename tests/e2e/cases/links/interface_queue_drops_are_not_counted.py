@@ -1,4 +1,4 @@
-"""Detects this fault: `rankcast_drops_total` stays 0 while the router's own interface queue drops its packets.
+"""Detects this fault: `rankcast_drops_total` stays 0 while the router's interface queue drops its packets.
 
 Expected: `send_buffer_full` has at least the kernel's SndbufErrors. CONTROL=1 uses a queue that does not
 overflow.
