@@ -93,6 +93,8 @@ A model read each removed or changed line of an existing test. It had written on
 | `DurabilityTest.TransientError...`, `resume_commits_superseded_version`, `BurstScalerTest`, `EmulatedLink`, `StoreTest.FileNames...`, `dropped_gso_batches_starve_router` | A later call or moment for the fault; a new interface; one more fixed file name | As strict. The first fails if its fault misses |
 | `test_faulty_client.py`, `RandomExecutor`, `interrupted_earlier_outside_link...`, `known_failures.txt` | 64 sessions under TSan again; time advances; a third directory; 8 fewer expected failures | Stricter |
 | `test_waiting_console_and_rollout...`, `test_generated_release_runs...`, `ServiceMessagesTest`, `ServiceOrderTest` | A wait for all declarations; the timeout comes from the generator; a new field; another container | The same limits. The generated run has 66 s instead of 60 s, which only detect a hang |
+| `ConsolesOfASlowedPortMove` | The port slows to a tenth instead of a quarter, after the original had failed | Stricter. In 10 simulated seeds, the original now meets both limits in all, and the new workload exceeds the `last_finish_ratio` of 1.25 in 2 |
+| `OfferPolicyTest`, `OverloadDetectorTest` | Offers by port rate; a refutation lasts twice as long | Exact values of the new rules. The limit of `ConsolesBehindFullAggregationLinksReturn` is halved |
 | `LateReadersJoin...`, `EdgesAgreeOnTheParents...`, `FalseDeclarations...`, `OrdersTrees`, `WaitingConsolesNoticeADeadRouter` | Tighter limits; two more cases must pass | Stricter |
 | `second_restore_drops_withdrawal_at_routers`, `test_prefetch_warms_all_routers...` | The setup counts only `imported` rows; an unlisted router that is too small | The same verdict; stricter |
 
