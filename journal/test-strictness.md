@@ -134,6 +134,9 @@ The ten limits that `157bc0b` relaxed concern speed and fairness, and stay.
 
 Seeds 6, 13 and 52 of the profile `releases` had caused or preceded those changes. Each ran once for 45 s with the stricter check, and had no violation.
 
+`few_tcp_fetches_exceed_factor_two_under_loss` failed its setup once, with 14.9% of the emulator's packets late, on a host that withheld 3 to 5% of the CPU minutes later.
+Such a run measures nothing, so the case now skips, as others do on a slow host. Its limits are unchanged.
+
 ## Missing tests
 
 | Test | Design |

@@ -22,6 +22,7 @@ from harness import (
     report_result,
     require_condition,
     require_success,
+    require_trigger,
     run_tool,
 )
 from operations import IS_CONTROL
@@ -50,7 +51,7 @@ def measure_fetch_times_s(link_index, loss_rate, fetch_count):
     link.terminate()
     counters = json.loads(link.communicate()[0])["downlink"]
     late_ratio = counters["late_packets"] / counters["packets"]
-    require_condition(late_ratio <= MAX_LATE_RATIO, f"{late_ratio:.1%} of the packets were late")
+    require_trigger(late_ratio <= MAX_LATE_RATIO, f"{late_ratio:.1%} of the packets were late")
     return times_s
 
 
