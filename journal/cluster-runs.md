@@ -145,3 +145,10 @@ One run of each round at `52cfde1`, with 300 clients. Traffic crosses tunnels th
 | rankcast, faults | 41.1, 47.1, 42.5 | 0.85, 0.98, 0.99 | 1.153 | 37 / 146 |
 | `3e2d03f`, faults | 41.6, 47.1, 42.1 | 0.96, 0.96, 1.00 | 1.169 | 38 / 149 |
 | aria2c, faults | 42.2, 48.1, 47.1 | 0.65, 0.35, 0.94 | 1.412 | 3 / 193 |
+
+## A tenth of the release at its real rates
+
+Questions that 32 cores cannot answer, written before the runs:
+
+1. Is a sharded run valid with two ports of 2.25 Gbit/s on a machine with 8 cores, when overflow sends most bytes between machines? One zone with a short patch answers it, on 6 machines.
+2. Does ordered service stay within 1.15 times its schedule with 8,000 consoles, 66 routers and the real 6 GB, where consoles wait for tens of minutes? The largest run so far had 603 consoles and 240 MB.
