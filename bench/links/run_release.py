@@ -4,6 +4,7 @@
 import argparse
 import lzma
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,20 @@ LOCAL_SETUP_S = 20
 LOCAL_SETUP_S_PER_GB = 15
 MAX_UDP_MTU_BYTES = 60_000
 
+# Of each node's log, this much of the start and of the end is kept.
+LOG_PART_BYTES = 100_000
+
+# Compresses the report of 75 minutes within the usual time between SIGTERM and SIGKILL.
+XZ_PRESET = 1
+
+
+def read_log_ends(path: Path) -> bytes:
+    text = path.read_bytes()
+    if len(text) <= 2 * LOG_PART_BYTES:
+        return text
+    notice = b"\n[%d bytes omitted]\n" % (len(text) - 2 * LOG_PART_BYTES)
+    return text[:LOG_PART_BYTES] + notice + text[-LOG_PART_BYTES:]
+
 
 def run_shard(arguments: argparse.Namespace) -> int:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
@@ -38,15 +53,17 @@ def run_shard(arguments: argparse.Namespace) -> int:
             "--tunnel-mtu", arguments.mtu, "--work-directory", directory / "run", "--report", report_path,
             *([] if arguments.no_realtime else ["--realtime"])]
         with report_path.with_suffix(".log").open("w") as log:
-            exit_code = subprocess.run(list(map(str, command)), stdout=log, stderr=log).returncode
-        node_logs = b"".join(b"== %s\n%s" % (path.name.encode(), path.read_bytes())
+            testbed = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            signal.signal(signal.SIGTERM, lambda *_: testbed.terminate())
+            exit_code = testbed.wait()
+        node_logs = b"".join(b"== %s\n%s" % (path.name.encode(), read_log_ends(path))
                              for path in sorted(directory.glob("run/logs/*")))
-        report_path.with_suffix(".nodes.xz").write_bytes(lzma.compress(node_logs))
+        report_path.with_suffix(".nodes.xz").write_bytes(lzma.compress(node_logs, preset=XZ_PRESET))
     if not report_path.exists():
         print(f"error: the shard exited {exit_code} without a report; see {report_path.with_suffix('.log')}",
               file=sys.stderr)
         return exit_code or 1
-    report_path.with_suffix(".json.xz").write_bytes(lzma.compress(report_path.read_bytes()))
+    report_path.with_suffix(".json.xz").write_bytes(lzma.compress(report_path.read_bytes(), preset=XZ_PRESET))
     report_path.unlink()
     return 0
 
@@ -85,6 +102,7 @@ def run_local_shards(arguments: argparse.Namespace) -> int:
             first_index = arguments.shard_index * core_count % len(cores)
             os.sched_setaffinity(0, cores[first_index:first_index + core_count])
             os._exit(run_shard(arguments))
+        signal.signal(signal.SIGTERM, lambda *_: [os.kill(child, signal.SIGTERM) for child in process_ids])
         if any([os.waitpid(process_id, 0)[1] for process_id in process_ids]):
             return 1
     return merge_shards(arguments)

@@ -26,6 +26,7 @@ EmulatedLink::EmulatedLink(WorkerContext& context, const ScenarioLink& link, Emu
       is_udp_blocked_(link.parameters.is_udp_blocked),
       mtu_bytes_{link.parameters.downlink.mtu_bytes, link.parameters.uplink.mtu_bytes},
       uplink_timer_{.callback = std::bind_front(&EmulatedLink::deliver_uplink, this)},
+      idle_timer_{.callback = std::bind_front(&EmulatedLink::close_idle_port, this)},
       models_{LinkModel(link.parameters.downlink, link.downlink_seed),
               LinkModel(link.parameters.uplink, link.uplink_seed)} {
   if (!options_.forward_packet)
@@ -132,12 +133,16 @@ void EmulatedLink::deliver_uplink(TimePoint now) {
     if (is_closed_) continue;
     if (!upstream_port_) {
       upstream_port_ = options_.make_upstream_port(std::bind_front(&EmulatedLink::send_downlink, this));
-      upstream_open_time_ = now;
+      upstream_open_time_ = last_upstream_time_ = now;
+      close_idle_port(now);
     }
     upstream_port_->send_datagram(packet.datagram.get_bytes(), packet.ecn);
     last_upstream_time_ = now;
   }
   context_->reactor.schedule_timer(uplink_timer_, uplink_arrivals_.get_front_time());
+}
+
+void EmulatedLink::close_idle_port(TimePoint now) {
   if (!upstream_port_ || !options_.idle_timeout) return;
   Duration timeout = options_.initial_idle_timeout.value_or(*options_.idle_timeout);
   if (last_upstream_time_ > upstream_open_time_ + (timeout / 2)) timeout = *options_.idle_timeout;
@@ -145,7 +150,7 @@ void EmulatedLink::deliver_uplink(TimePoint now) {
   if (now >= close_time) {
     upstream_port_.reset();
   } else {
-    context_->reactor.schedule_timer(uplink_timer_, close_time);
+    context_->reactor.schedule_timer(idle_timer_, close_time);
   }
 }
 

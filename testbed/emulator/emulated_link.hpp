@@ -94,6 +94,7 @@ class EmulatedLink {
                       EcnCodepoint ecn);
   void transmit_packet(LinkModel& model, LinkPacket&& packet);
   void send_downlink(TimePoint now, const ReceivedMessage& message);
+  void close_idle_port(TimePoint now);
   LinkModel& get_model(Direction direction) { return models_[static_cast<size_t>(direction)]; }
 
   WorkerContext* context_;
@@ -114,6 +115,7 @@ class EmulatedLink {
   uint64_t downlink_tag_ = 0;
   ArrivalQueue uplink_arrivals_;
   Timer uplink_timer_;
+  Timer idle_timer_;  ///< Separate, because each earlier deadline of a timer leaves an entry in the reactor.
   std::unique_ptr<Port> upstream_port_;
   std::array<LinkModel, 2> models_;  ///< By Direction.
 };

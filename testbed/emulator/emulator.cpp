@@ -110,6 +110,21 @@ uint64_t Emulator::get_received_bytes() const {
   return byte_count;
 }
 
+size_t Emulator::get_failed_count() const {
+  size_t count = 0;
+  for (const Worker& worker : workers_) count += worker.get_progress().failed_count;
+  return count;
+}
+
+EmulatorRecord Emulator::sum_recent_counters() const {
+  std::vector<EmulatorRecord> records;
+  for (const Worker& worker : workers_) {
+    const std::scoped_lock lock(worker.get_progress().mutex);
+    records.push_back(worker.get_progress().counters);
+  }
+  return sum_emulators(records);
+}
+
 void Emulator::check_threads() {
   for (std::future<void>& thread : threads_) {
     if (thread.wait_for(0s) == std::future_status::ready) thread.get();

@@ -48,6 +48,10 @@ class Emulator {
 
   [[nodiscard]] size_t get_finished_count() const;
   [[nodiscard]] uint64_t get_received_bytes() const;
+  [[nodiscard]] size_t get_failed_count() const;
+
+  /// Returns the lags and the tunnel's counters from time 0 to the threads' last samples.
+  [[nodiscard]] EmulatorRecord sum_recent_counters() const;
 
   /// Rethrows the exception that has ended a thread, if any.
   void check_threads();

@@ -13,6 +13,10 @@ constexpr Duration kSortingDelay = 1ms;
 /// The delay of a route covers kSortingDelay and a tick per hop twice.
 constexpr int kMinTicksPerRoute = 10;
 
+/// A packet leaves for another shard this long before it reaches its next hop, or at once if that is past.
+/// Until then it waits for others, because a frame costs much more than a packet.
+constexpr Duration kTunnelLeadTime = 10ms;
+
 /// All threads compute the same result.
 Duration choose_tick(const HopPlan& plan) {
   Duration tick = kSortingDelay / 2;
@@ -109,7 +113,7 @@ void HopForwarder::dispatch_packet(Flow& flow, LinkPacket&& packet) {
     schedule_hop(*hop);
   } else if (location.shard_index != options_.location.shard_index) {
     options_.tunnel->send_entry(location.shard_index, kPacketChannel, encode_link_packet_header(packet),
-                                packet.datagram.get_bytes(), packet.ecn);
+                                packet.datagram.get_bytes(), packet.ecn, packet.time - kTunnelLeadTime);
   } else if (location.thread_index != options_.location.thread_index) {
     if (location.thread_index >= outboxes_.size()) outboxes_.resize(location.thread_index + 1);
     outboxes_[location.thread_index].push_back(std::move(packet));

@@ -13,6 +13,9 @@ constexpr size_t kMaxOverheadBytes = 48 + 8;
 
 constexpr size_t kSendTimeOffset = 19;
 
+/// Leaves most of a packet's remaining delay to absorb the jitter of the real network.
+constexpr Duration kMaxFrameDelay = 3ms;
+
 /// The offset of two clocks may rise by 1 part in this many, which exceeds the drift of any usual clock.
 constexpr int kClockDriftDivisor = 2000;
 
@@ -71,7 +74,7 @@ std::unique_ptr<Port> Tunnel::open_port(size_t remote_shard_index, size_t channe
 }
 
 void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
-                        EcnCodepoint ecn) {
+                        EcnCodepoint ecn, TimePoint deadline) {
   RemoteShard& shard = shards_[remote_shard_index];
   const size_t size_bytes = header.size() + datagram.size();
   if (shard.frame.empty()) {
@@ -81,6 +84,7 @@ void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpa
   }
   ByteWriter writer(shard.frame);
   if (shard.frame.empty()) {
+    shard.deadline = get_current_time() + kMaxFrameDelay;
     writer.write_integer(kTunnelVersion);
     writer.write_integer(options_.run_id);
     writer.write_integer(static_cast<uint16_t>(options_.shard_index));
@@ -93,15 +97,25 @@ void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpa
   writer.write_bytes(header);
   writer.write_bytes(datagram);
   ++shard.sent_count;
+  shard.deadline = std::min(shard.deadline, deadline);
 }
 
-void Tunnel::flush_frames() {
-  for (const size_t shard_index : pending_shard_indices_) send_frame(shard_index);
-  pending_shard_indices_.clear();
+void Tunnel::flush_frames(TimePoint now) {
+  std::erase_if(pending_shard_indices_, [&](size_t shard_index) {
+    const TimePoint deadline = shards_[shard_index].deadline;
+    if (deadline > now) {
+      reactor_->schedule_timer(wake_timer_, deadline);
+    } else {
+      send_frame(shard_index);
+    }
+    return deadline <= now;
+  });
 }
 
 uint64_t Tunnel::take_lost_count() {
-  return static_cast<uint64_t>(std::max<int64_t>(std::exchange(lost_count_, 0), 0));
+  const uint64_t lost_count = get_lost_count();
+  lost_count_ = 0;
+  return lost_count;
 }
 
 void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source*/, ByteSpan bytes,

@@ -70,19 +70,23 @@ class Tunnel {
     receivers_[channel_index] = std::move(receiver);
   }
 
-  /// The entry consists of `header` and `datagram`.
+  /// The entry consists of `header` and `datagram`. It can wait for other entries until `deadline`.
   void send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
-                  EcnCodepoint ecn);
+                  EcnCodepoint ecn, TimePoint deadline = {});
 
-  /// Sends the frames that are not full. Call it once per tick.
-  void flush_frames();
+  /// Sends the frames that are due. Call it once per tick.
+  void flush_frames(TimePoint now);
 
   /// Returns the number of entries that were lost between the shards since the last call.
   uint64_t take_lost_count();
+  [[nodiscard]] uint64_t get_lost_count() const {
+    return static_cast<uint64_t>(std::max<int64_t>(lost_count_, 0));
+  }
 
  private:
   struct RemoteShard {
     Bytes frame;
+    TimePoint deadline;  ///< For sending `frame`.
     uint64_t sent_count = 0;
     uint64_t next_sequence_number = 0;
     RemoteClock clock;
@@ -98,6 +102,7 @@ class Tunnel {
   std::vector<size_t> pending_shard_indices_;
   std::unordered_map<size_t, Receiver> receivers_;
   int64_t lost_count_ = 0;
+  Timer wake_timer_{.callback = [](TimePoint /*now*/) {}};  ///< Causes a tick at the next deadline.
 };
 
 }  // namespace rankcast::testbed

@@ -1,5 +1,7 @@
 #include "testbed/emulator/worker.hpp"
 
+#include "io/system.hpp"
+
 namespace rankcast::testbed {
 namespace {
 
@@ -48,7 +50,7 @@ Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<W
   if (tunnel_ && thread_index == 0) completion_.emplace(context_.reactor, *tunnel_, options.tunnel);
   context_.reactor.set_tick_handler([this] {
     hops_.flush_packets();
-    if (tunnel_) tunnel_->flush_frames();
+    if (tunnel_) tunnel_->flush_frames(get_current_time());
   });
 }
 
@@ -258,6 +260,7 @@ void Worker::finish_fetch(size_t host_index, TimePoint end_time, Outcome outcome
   context_.reactor.schedule_timer(client.close_timer, end_time + kCloseDelay);
   if (client.sink) client.sink->stop_client();
   ++progress_.finished_count;
+  if (outcome == Outcome::kUnavailable || outcome == Outcome::kError) ++progress_.failed_count;
 }
 
 void Worker::apply_link_faults(const Fault& fault, bool is_revert) {
@@ -286,6 +289,11 @@ void Worker::sample_counters(TimePoint now) {
       received_bytes += interface.bytes_received;
   }
   progress_.received_bytes = received_bytes;
+  // The thread must not wait for a reader that has no core.
+  if (const std::unique_lock lock(progress_.mutex, std::try_to_lock); lock) {
+    progress_.counters = context_.reactor.get_counters();
+    if (tunnel_) progress_.counters.tunnel_drop_count = tunnel_->get_lost_count();
+  }
   for (auto& [link_index, link] : links_) {
     const LinkTraffic traffic = link.take_traffic();
     for (const Direction direction : kDirections)

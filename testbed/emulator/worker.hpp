@@ -38,6 +38,9 @@ struct EmulatorOptions {
 struct WorkerProgress {
   std::atomic<size_t> finished_count = 0;
   std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<size_t> failed_count = 0;  ///< A part of `finished_count`.
+  mutable std::mutex mutex;              ///< Guards `counters`.
+  EmulatorRecord counters;
 };
 
 class Worker {

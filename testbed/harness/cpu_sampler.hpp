@@ -20,6 +20,8 @@ class CpuSampler {
   /// Adds a sample if one is due at `time`.
   void poll_sampler(Duration time);
 
+  [[nodiscard]] const std::vector<CpuTimes>& get_samples() const { return samples_; }
+
   /// Adds the last, shorter sample, and returns all.
   std::vector<CpuTimes> finish_samples();
 

@@ -10,6 +10,7 @@
 #include "testbed/harness/cpu_sampler.hpp"
 #include "testbed/harness/disk_faults.hpp"
 #include "testbed/harness/file_clients.hpp"
+#include "testbed/harness/load_summary.hpp"
 #include "testbed/harness/node_processes.hpp"
 #include "testbed/harness/publications.hpp"
 #include "testbed/harness/readiness.hpp"
@@ -190,7 +191,8 @@ class Harness {
 
   void wait_for_events(Duration timeout) {
     emulator_.check_threads();
-    if (!context_.wait_for_signal(timeout)) return;
+    // The sender of SIGTERM can have ended the nodes too.
+    if (!context_.wait_for_signal(timeout) || context_.is_terminated()) return;
     std::ranges::copy(nodes_.collect_exits(), std::back_inserter(record_.unscheduled_exits));
     std::ranges::copy(file_clients_.collect_exits(), std::back_inserter(record_.unscheduled_exits));
   }
@@ -206,8 +208,14 @@ class Harness {
 
   std::vector<CpuTimes> run_timeline() {
     CpuSampler cpu_sampler;
-    ProgressPrinter printer;
-    for (Duration time{}; time < scenario_->run.timeout && !finish_shard();
+    LoadSummary load_summary;
+    ProgressPrinter printer([&] {
+      const size_t failed_count = emulator_.get_failed_count();
+      return (failed_count > 0 ? fmt::format(", {} failed", failed_count) : "") +
+             load_summary.describe_interval(emulator_.sum_recent_counters(), cpu_sampler.get_samples());
+    });
+    context_.defer_termination();
+    for (Duration time{}; time < scenario_->run.timeout && !context_.is_terminated() && !finish_shard();
          time = get_current_time() - time_zero_) {
       apply_due_events(time);
       for (const size_t content_index : publications_.poll_publishes(time))
@@ -222,6 +230,7 @@ class Harness {
       cpu_sampler.poll_sampler(time);
       wait_for_events(kPollInterval);
     }
+    if (context_.is_terminated()) record_.notes.emplace_back("SIGTERM ended the run before its last fetch.");
     return cpu_sampler.finish_samples();
   }
 
@@ -296,6 +305,7 @@ class Harness {
 
   void collect_records() {
     const bool needs_residual =
+        !context_.is_terminated() &&
         std::ranges::count(scenario_->criteria, "residual_pending_entry_count", &Criterion::metric) > 0;
     file_clients_.stop_clients();
     if (needs_residual) wait_for_drain();

@@ -74,8 +74,10 @@ bool RunContext::wait_for_signal(Duration timeout) {
   pollfd event{.fd = signals_.get_descriptor(), .events = POLLIN};
   if (::poll(&event, 1, static_cast<int>(timeout / 1ms)) <= 0) return false;
   const int signal_number = signals_.wait_for_signal();
-  if (signal_number != SIGCHLD) throw InterruptedError(signal_number);
-  return true;
+  if (signal_number == SIGCHLD) return true;
+  if (signal_number != SIGTERM || !is_termination_deferred_) throw InterruptedError(signal_number);
+  is_terminated_ = true;
+  return false;
 }
 
 void RunContext::write_key_files() const {

@@ -67,6 +67,10 @@ class RunContext {
   /// Throws InterruptedError after SIGINT, SIGTERM or SIGHUP.
   bool wait_for_signal(Duration timeout);
 
+  /// From now on, SIGTERM only sets is_terminated(), so that the run can end with a report.
+  void defer_termination() { is_termination_deferred_ = true; }
+  [[nodiscard]] bool is_terminated() const { return is_terminated_; }
+
  private:
   void write_key_files() const;
 
@@ -81,6 +85,8 @@ class RunContext {
   /// All nodes use its port, each on its own address. It keeps other runs and wildcard sockets off that port,
   /// so that a crashed node can always bind its address again.
   UdpSocket port_reservation_;
+  bool is_termination_deferred_ = false;
+  bool is_terminated_ = false;
 };
 
 }  // namespace rankcast::testbed

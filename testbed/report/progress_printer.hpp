@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <string>
 
 #include "base/time.hpp"
 
@@ -17,7 +19,8 @@ struct RunProgress {
 
 class ProgressPrinter {
  public:
-  ProgressPrinter();
+  /// The result of `make_suffix` ends each line.
+  explicit ProgressPrinter(std::function<std::string()> make_suffix = {});
   ProgressPrinter(const ProgressPrinter&) = delete;
   ProgressPrinter& operator=(const ProgressPrinter&) = delete;
   ~ProgressPrinter();
@@ -26,6 +29,7 @@ class ProgressPrinter {
   void print_progress(const RunProgress& progress);
 
  private:
+  std::function<std::string()> make_suffix_;
   bool is_terminal_;
   TimePoint last_print_time_;
   RunProgress last_progress_;

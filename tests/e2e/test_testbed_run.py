@@ -249,6 +249,16 @@ def test_no_process_outlives_the_harness(start_run, signal_number, expected_code
     wait_until(lambda: not any(map(is_process_running, process_ids)), "all child processes to end")
 
 
+def test_sigterm_ends_the_run_with_a_report(start_run):
+    faults = [make_fault("pause", group, at_s=0) for group in ("edge", "spare")]
+    run = start_run(make_scenario(make_clients("file"), *faults, run="unavailable_timeout_s = 600"))
+    run.wait_for_children(5)
+    run.send_signal(signal.SIGTERM)
+    report = run.read_report(expected_code=1)
+    assert [client["outcome"] for client in report["clients"]] == ["unfinished"]
+    assert any("SIGTERM" in note for note in report["notes"])
+
+
 def test_key_without_effect_gives_a_warning(start_run):
     fault = make_fault("cancel", "console", at_s=0, probability=0.5)
     run = start_run(make_scenario(make_clients("hash_sink", expected_result="cancelled"), fault))
