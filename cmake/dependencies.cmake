@@ -6,6 +6,7 @@ find_package(tl-expected REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_path(RANKCAST_ZSTD_INCLUDE_DIRECTORY zstd.h REQUIRED)
 find_library(RANKCAST_ZSTD_LIBRARY zstd REQUIRED)
+find_path(RANKCAST_CURL_INCLUDE_DIRECTORY curl/curl.h REQUIRED)  # The platform loads the library on first use.
 if(WIN32)
   list(APPEND RANKCAST_SYSTEM_LIBRARIES bcrypt crypt32 iphlpapi ws2_32)
 endif()

@@ -15,6 +15,7 @@ write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY Sam
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
 
 if(WIN32)
+  install(PROGRAMS ${RANKCAST_CURL_INCLUDE_DIRECTORY}/../bin/libcurl.dll TYPE BIN)
   return()
 endif()
 
@@ -49,7 +50,7 @@ This package has the origin, the router, the client, the libraries for
 launchers and for publishing, and the testbed.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "passwd, libcurl4, ca-certificates")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")

@@ -84,6 +84,13 @@ class LinuxPlatform final : public StandardPlatform {
     return find_policy_source_address(interface_name);
   }
 
+  Result<void*> load_curl_function(const char* name) override {
+    void* library = ::dlopen("libcurl.so.4", RTLD_NOW);
+    if (void* function = library != nullptr ? ::dlsym(library, name) : nullptr) return function;
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): glibc keeps the message per thread.
+    return make_error(ErrorCode::kUnavailable, "{}", ::dlerror());
+  }
+
  private:
   PosixFileSystem file_system_{SyncSupport::kOptional};
 };

@@ -73,6 +73,14 @@ class WindowsPlatform final : public StandardPlatform {
     return find_adapter_index(interface_name);
   }
 
+  /// Searches the directory of the program and that of the system, but not the current one or PATH.
+  Result<void*> load_curl_function(const char* name) override {
+    HMODULE library = ::LoadLibraryExW(L"libcurl.dll", nullptr, LOAD_LIBRARY_SEARCH_DEFAULT_DIRS);
+    if (FARPROC function = library != nullptr ? ::GetProcAddress(library, name) : nullptr)
+      return reinterpret_cast<void*>(function);
+    return make_error(ErrorCode::kUnavailable, "libcurl.dll: {}", describe_windows_error(::GetLastError()));
+  }
+
  private:
   std::unique_ptr<FileSystem> file_system_ = make_windows_file_system();
 };

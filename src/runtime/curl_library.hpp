@@ -1,0 +1,29 @@
+// The functions of libcurl. The platform loads it on first use, so that only a fetch that needs HTTP depends
+// on it.
+#pragma once
+
+#include <curl/curl.h>
+
+#include "base/result.hpp"
+
+namespace rankcast {
+
+struct CurlLibrary {
+  decltype(&curl_easy_init) easy_init;
+  decltype(&curl_easy_setopt) easy_setopt;
+  decltype(&curl_easy_getinfo) easy_getinfo;
+  decltype(&curl_easy_strerror) easy_strerror;
+  decltype(&curl_easy_cleanup) easy_cleanup;
+  decltype(&curl_multi_init) multi_init;
+  decltype(&curl_multi_add_handle) multi_add_handle;
+  decltype(&curl_multi_remove_handle) multi_remove_handle;
+  decltype(&curl_multi_perform) multi_perform;
+  decltype(&curl_multi_poll) multi_poll;
+  decltype(&curl_multi_info_read) multi_info_read;
+  decltype(&curl_multi_cleanup) multi_cleanup;
+};
+
+/// Thread-safe. The library is initialized, and stays loaded. The error is ErrorCode::kUnavailable.
+const Result<CurlLibrary>& load_curl_library();
+
+}  // namespace rankcast
