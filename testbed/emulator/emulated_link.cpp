@@ -133,13 +133,13 @@ void EmulatedLink::deliver_uplink(TimePoint now) {
     if (is_closed_) continue;
     if (!upstream_port_) {
       upstream_port_ = options_.make_upstream_port(std::bind_front(&EmulatedLink::send_downlink, this));
-      upstream_open_time_ = last_upstream_time_ = now;
-      close_idle_port(now);
+      upstream_open_time_ = now;
     }
     upstream_port_->send_datagram(packet.datagram.get_bytes(), packet.ecn);
     last_upstream_time_ = now;
   }
   context_->reactor.schedule_timer(uplink_timer_, uplink_arrivals_.get_front_time());
+  close_idle_port(now);
 }
 
 void EmulatedLink::close_idle_port(TimePoint now) {

@@ -13,10 +13,6 @@ constexpr Duration kSortingDelay = 1ms;
 /// The delay of a route covers kSortingDelay and a tick per hop twice.
 constexpr int kMinTicksPerRoute = 10;
 
-/// A packet leaves for another shard this long before it reaches its next hop, or at once if that is past.
-/// Until then it waits for others, because a frame costs much more than a packet.
-constexpr Duration kTunnelLeadTime = 10ms;
-
 /// All threads compute the same result.
 Duration choose_tick(const HopPlan& plan) {
   Duration tick = kSortingDelay / 2;
@@ -65,7 +61,7 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
   if (plan.hops.empty()) return;
   const Duration tick = choose_tick(plan);
   for (uint32_t index = 0; index < 2 * plan.hops.size(); ++index) {
-    if (options_.placement->hop_locations[index / 2] != options_.location) continue;
+    if (options_.placement->locate_hop(index) != options_.location) continue;
     LocalHop& hop = hops_.try_emplace(index, plan, index).first->second;
     const auto& [depth, lookahead] = (*options_.positions)[index];
     hop.time_offset = lookahead - kSortingDelay - (static_cast<int>(depth) * tick);
@@ -91,7 +87,7 @@ void HopForwarder::select_flow(uint32_t flow_id) {
       get_route_delay(link), link_direction.direction);
   for (size_t index = 0; index < flow.path.hop_count; ++index) {
     const uint32_t hop_index = flow.path.directed_hop_indices[index];
-    flow.locations[index] = options_.placement->hop_locations[hop_index / 2];
+    flow.locations[index] = options_.placement->locate_hop(hop_index);
     if (flow.locations[index] == options_.location) flow.local_hops[index] = &hops_.at(hop_index);
   }
   flow.locations[flow.path.hop_count] =
@@ -113,7 +109,7 @@ void HopForwarder::dispatch_packet(Flow& flow, LinkPacket&& packet) {
     schedule_hop(*hop);
   } else if (location.shard_index != options_.location.shard_index) {
     options_.tunnel->send_entry(location.shard_index, kPacketChannel, encode_link_packet_header(packet),
-                                packet.datagram.get_bytes(), packet.ecn, packet.time - kTunnelLeadTime);
+                                packet.datagram.get_bytes(), packet.ecn, packet.time);
   } else if (location.thread_index != options_.location.thread_index) {
     if (location.thread_index >= outboxes_.size()) outboxes_.resize(location.thread_index + 1);
     outboxes_[location.thread_index].push_back(std::move(packet));

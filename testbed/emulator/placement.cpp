@@ -83,6 +83,17 @@ std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) 
   return shard_indices;
 }
 
+void place_downlinks(const Scenario& scenario, const HopPlan& hop_plan, Placement& placement) {
+  for (const Location& location : placement.hop_locations)
+    placement.downlink_shard_indices.push_back(location.shard_index);
+  for (size_t index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    if (hop_plan.has_route(index) && scenario.hosts[link.downstream_host_index].role != HostRole::kClient)
+      placement.downlink_shard_indices[hop_plan.routes[index].back()] =
+          placement.host_shard_indices[link.upstream_host_index];
+  }
+}
+
 }  // namespace
 
 Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t shard_count,
@@ -114,6 +125,7 @@ Placement place_hosts(const Scenario& scenario, const HopPlan& hop_plan, size_t 
                                               : placement.hop_locations[index].shard_index;
     placement.hop_locations[index] = {shard_index, ++assignment_counts[shard_index] % thread_count};
   }
+  place_downlinks(scenario, hop_plan, placement);
   return placement;
 }
 

@@ -22,6 +22,17 @@ struct Placement {
   /// An egress link is in the shard of its router. Any other hop is with one of its downstream hosts.
   std::vector<Location> hop_locations;
 
+  /// By hop: the shard of its downlink. A link between nodes runs each direction with its sender, so that its
+  /// packets cross between machines during their delay.
+  std::vector<size_t> downlink_shard_indices;
+
+  [[nodiscard]] Location locate_hop(size_t directed_hop_index) const {
+    Location location = hop_locations[directed_hop_index / 2];
+    if (get_direction(directed_hop_index) == Direction::kDownlink)
+      location.shard_index = downlink_shard_indices[directed_hop_index / 2];
+    return location;
+  }
+
   /// The link can be implicit.
   [[nodiscard]] Location locate_receiver(const Scenario& scenario, LinkDirection link_direction) const {
     return {host_shard_indices[scenario.get_link_ends(link_direction).second],

@@ -6,15 +6,12 @@
 namespace rankcast::testbed {
 namespace {
 
-constexpr uint8_t kTunnelVersion = 3;
+constexpr uint8_t kTunnelVersion = 4;
 
 /// IPv6 and UDP headers, and the header of an entry.
 constexpr size_t kMaxOverheadBytes = 48 + 8;
 
 constexpr size_t kSendTimeOffset = 19;
-
-/// Leaves most of a packet's remaining delay to absorb the jitter of the real network.
-constexpr Duration kMaxFrameDelay = 3ms;
 
 /// The offset of two clocks may rise by 1 part in this many, which exceeds the drift of any usual clock.
 constexpr int kClockDriftDivisor = 2000;
@@ -74,7 +71,7 @@ std::unique_ptr<Port> Tunnel::open_port(size_t remote_shard_index, size_t channe
 }
 
 void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
-                        EcnCodepoint ecn, TimePoint deadline) {
+                        EcnCodepoint ecn, TimePoint due_time) {
   RemoteShard& shard = shards_[remote_shard_index];
   const size_t size_bytes = header.size() + datagram.size();
   if (shard.frame.empty()) {
@@ -84,7 +81,8 @@ void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpa
   }
   ByteWriter writer(shard.frame);
   if (shard.frame.empty()) {
-    shard.deadline = get_current_time() + kMaxFrameDelay;
+    shard.start_time = get_current_time();
+    shard.deadline = kNoDeadline;
     writer.write_integer(kTunnelVersion);
     writer.write_integer(options_.run_id);
     writer.write_integer(static_cast<uint16_t>(options_.shard_index));
@@ -97,7 +95,7 @@ void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpa
   writer.write_bytes(header);
   writer.write_bytes(datagram);
   ++shard.sent_count;
-  shard.deadline = std::min(shard.deadline, deadline);
+  shard.deadline = std::min(shard.deadline, shard.start_time + ((due_time - shard.start_time) / 4));
 }
 
 void Tunnel::flush_frames(TimePoint now) {
@@ -112,26 +110,32 @@ void Tunnel::flush_frames(TimePoint now) {
   });
 }
 
+uint64_t Tunnel::get_lost_count() const {
+  uint64_t count = 0;
+  for (const RemoteShard& shard : shards_) count += shard.gaps.get_missing_count();
+  return count - std::min(count, taken_lost_count_);
+}
+
 uint64_t Tunnel::take_lost_count() {
-  const uint64_t lost_count = get_lost_count();
-  lost_count_ = 0;
-  return lost_count;
+  const uint64_t count = get_lost_count();
+  taken_lost_count_ += count;
+  return count;
 }
 
 void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source*/, ByteSpan bytes,
                            EcnCodepoint /*ecn*/) {
   const std::optional<TunnelFrame> frame = parse_tunnel_frame(bytes);
   if (!frame || frame->run_id != options_.run_id || frame->shard_index >= shards_.size()) return;
-  uint64_t& next_sequence_number = shards_[frame->shard_index].next_sequence_number;
-  const uint64_t end_sequence_number =
-      std::max(next_sequence_number, frame->first_sequence_number + frame->entries.size());
-  // A reordered frame makes the difference negative, which cancels the gap that it left.
-  lost_count_ += static_cast<int64_t>(
-      end_sequence_number - std::exchange(next_sequence_number, end_sequence_number) - frame->entries.size());
+  GapTracker& gaps = shards_[frame->shard_index].gaps;
+  const uint64_t missing_count = gaps.get_missing_count();
+  const uint64_t sequence_number = frame->first_sequence_number;
+  if (!gaps.accept_frame(receive_time, {sequence_number, sequence_number + frame->entries.size()})) return;
+  if (gaps.get_missing_count() > missing_count) reactor_->schedule_timer(repair_timer_, receive_time);
   const Duration clock_offset =
       shards_[frame->shard_index].clock.update_offset(frame->send_time, receive_time);
   const SharedBytes shared_bytes = reactor_->share_bytes(bytes);
   for (const auto& [channel_index, ecn, datagram] : frame->entries) {
+    if (channel_index == kRepairChannel) repeat_frames(frame->shard_index, datagram);
     const auto receiver = receivers_.find(channel_index);
     if (receiver == receivers_.end()) continue;
     receiver->second(
@@ -141,13 +145,39 @@ void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source
 }
 
 void Tunnel::send_frame(size_t remote_shard_index) {
-  Bytes& frame = shards_[remote_shard_index].frame;
-  store_big_endian(&frame[kSendTimeOffset],
-                   static_cast<uint64_t>(get_current_time().time_since_epoch().count()), sizeof(uint64_t));
+  RemoteShard& shard = shards_[remote_shard_index];
+  const TimePoint now = get_current_time();
+  store_big_endian(&shard.frame[kSendTimeOffset], static_cast<uint64_t>(now.time_since_epoch().count()),
+                   sizeof(uint64_t));
+  transmit_frame(remote_shard_index, shard.frame);
+  shard.history.add_frame(now, std::exchange(shard.first_sequence_number, shard.sent_count), shard.frame);
+}
+
+void Tunnel::transmit_frame(size_t remote_shard_index, ByteSpan frame) {
   reactor_->get_counters().tunnel_bytes += frame.size();
   reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame,
                           EcnCodepoint::kNotEct);
-  frame.clear();
+}
+
+void Tunnel::request_repairs(TimePoint now) {
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const auto request_range = [&](SequenceRange range) {
+      Bytes request;
+      ByteWriter writer(request);
+      writer.write_varint(range.begin);
+      writer.write_varint(range.end);
+      send_entry(index, kRepairChannel, {}, request, EcnCodepoint::kNotEct);
+    };
+    reactor_->schedule_timer(repair_timer_, shards_[index].gaps.request_gaps(now, request_range));
+  }
+}
+
+void Tunnel::repeat_frames(size_t remote_shard_index, ByteSpan request) {
+  ByteReader reader(request);
+  const SequenceRange range{reader.read_varint(), reader.read_varint()};
+  if (!reader.is_complete()) return;
+  shards_[remote_shard_index].history.visit_frames(
+      range, std::bind_front(&Tunnel::transmit_frame, this, remote_shard_index));
 }
 
 }  // namespace rankcast::testbed

@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "testbed/emulator/frame_repair.hpp"
 #include "testbed/emulator/port.hpp"
 #include "testbed/link/shared_bytes.hpp"
 
@@ -14,9 +15,10 @@ namespace rankcast::testbed {
 
 inline constexpr size_t kPacketChannel = 0;      ///< Carries the packets of links.
 inline constexpr size_t kCompletionChannel = 1;  ///< Carries the index of a shard that has finished.
+inline constexpr size_t kRepairChannel = 2;      ///< Carries a SequenceRange to send again, as two varints.
 
 /// Carries the datagrams for the public address of a host.
-constexpr size_t get_gateway_channel(size_t host_index) { return 2 + host_index; }
+constexpr size_t get_gateway_channel(size_t host_index) { return 3 + host_index; }
 
 struct TunnelOptions {
   std::vector<SocketAddress> shard_addresses;
@@ -70,30 +72,36 @@ class Tunnel {
     receivers_[channel_index] = std::move(receiver);
   }
 
-  /// The entry consists of `header` and `datagram`. It can wait for other entries until `deadline`.
+  /// The entry consists of `header` and `datagram`. A frame costs much more than an entry, so the entry waits
+  /// for others during a quarter of the time until its `due_time`. The rest of that time absorbs the
+  /// network's jitter and repairs.
   void send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
-                  EcnCodepoint ecn, TimePoint deadline = {});
+                  EcnCodepoint ecn, TimePoint due_time = {});
 
   /// Sends the frames that are due. Call it once per tick.
   void flush_frames(TimePoint now);
 
   /// Returns the number of entries that were lost between the shards since the last call.
   uint64_t take_lost_count();
-  [[nodiscard]] uint64_t get_lost_count() const {
-    return static_cast<uint64_t>(std::max<int64_t>(lost_count_, 0));
-  }
+  [[nodiscard]] uint64_t get_lost_count() const;
 
  private:
   struct RemoteShard {
     Bytes frame;
-    TimePoint deadline;  ///< For sending `frame`.
+    TimePoint deadline;    ///< For sending `frame`.
+    TimePoint start_time;  ///< Of `frame`.
     uint64_t sent_count = 0;
-    uint64_t next_sequence_number = 0;
+    uint64_t first_sequence_number = 0;  ///< Of `frame`.
+    FrameHistory history;
+    GapTracker gaps;
     RemoteClock clock;
   };
 
   void receive_frame(TimePoint receive_time, const SocketAddress& source, ByteSpan bytes, EcnCodepoint ecn);
   void send_frame(size_t remote_shard_index);
+  void transmit_frame(size_t remote_shard_index, ByteSpan frame);
+  void request_repairs(TimePoint now);
+  void repeat_frames(size_t remote_shard_index, ByteSpan request);
 
   Reactor* reactor_;
   TunnelOptions options_;
@@ -101,7 +109,8 @@ class Tunnel {
   std::vector<RemoteShard> shards_;
   std::vector<size_t> pending_shard_indices_;
   std::unordered_map<size_t, Receiver> receivers_;
-  int64_t lost_count_ = 0;
+  uint64_t taken_lost_count_ = 0;
+  Timer repair_timer_{.callback = std::bind_front(&Tunnel::request_repairs, this)};
   Timer wake_timer_{.callback = [](TimePoint /*now*/) {}};  ///< Causes a tick at the next deadline.
 };
 

@@ -159,10 +159,11 @@ void Worker::add_client(size_t host_index) {
 void Worker::set_backbone_rate_factor(TimePoint now, double rate_factor) {
   backbone_rate_factor_ = rate_factor;
   for (auto& [link_index, link] : links_) {
-    if (!is_backbone_link(link_index)) continue;
-    link.set_rate_factor(rate_factor);
-    if (options_->hop_plan.has_route(link_index))
-      hops_.set_rate_factor(now, options_->hop_plan.routes[link_index].back(), rate_factor);
+    if (is_backbone_link(link_index)) link.set_rate_factor(rate_factor);
+  }
+  for (size_t index = 0; index < scenario_->links.size(); ++index) {
+    if (is_backbone_link(index) && options_->hop_plan.has_route(index))
+      hops_.set_rate_factor(now, options_->hop_plan.routes[index].back(), rate_factor);
   }
 }
 
