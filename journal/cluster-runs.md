@@ -152,3 +152,27 @@ Questions that 32 cores cannot answer, written before the runs:
 
 1. Is a sharded run valid with two ports of 2.25 Gbit/s on a machine with 8 cores, when overflow sends most bytes between machines? One zone with a short patch answers it, on 6 machines.
 2. Does ordered service stay within 1.15 times its schedule with 8,000 consoles, 66 routers and the real 6 GB, where consoles wait for tens of minutes? The largest run so far had 603 consoles and 240 MB.
+
+### Placement
+
+All figures are from real processes on shared virtual machines with 8 cores (AMD EPYC, AVX2), one run each, with one zone and a patch of 240 MB.
+
+| Placement | Consoles / machines | Bytes that crossed | p99 lag | Unintended drops | Mean / ordered schedule |
+|---|---|---|---|---|---|
+| By port rates: regions of 3 routers split over machines, and the excess consoles of a crowded region moved | 1,600 / 6 | 55% | 32 ms | 1.07% | 1.39 |
+| One region of 2 routers per machine, with all its consoles; Zipf exponent 0.25 instead of 0.5 | 1,000 / 4 | 21% | 2.8 ms | 0.25% | 1.12 |
+
+We had guessed that the cores would be the limit, and had balanced them. They were 38% idle in the first run. The limit was the network between the machines, a user-space tunnel that used
+1.3 cores for 2.5 Gbit/s each way. Datagrams between all six machines, without the testbed, showed where it ends (4 s per row; the range over five machines, and the sixth had up to 4 times the delay):
+
+| Each machine sends | Datagrams per second | Lost | p99 delay above the least |
+|---|---|---|---|
+| 0.5 Gbit/s in 8 kB | 7,800 | 0 | 3 to 5 ms |
+| 1 Gbit/s in 8 kB | 15,600 | 0.8 to 2.1% | 99 to 125 ms |
+| 1 Gbit/s in 30 kB | 4,200 | 0 | 2 to 4 ms |
+| 2 Gbit/s in 30 kB | 8,300 | 0 to 0.9% | 12 to 18 ms |
+| 2 Gbit/s in 59 kB | 4,200 | 0 | 4 to 13 ms |
+| 3 Gbit/s in 59 kB | 6,400 | 0.5 to 2.2% | 27 to 30 ms |
+
+So the placement by port rates was removed, and only overflow and the backbone cross. That also makes delay cheap, because a link to another region has 30 ms more to absorb it.
+The price is a milder skew: the busiest region has 31% of its zone's consoles instead of 41%, which one machine could not emulate. The preset for 32 cores keeps 41%.

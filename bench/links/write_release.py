@@ -4,6 +4,7 @@
 import argparse
 import math
 import random
+from dataclasses import dataclass, replace
 
 from fetch_case import format_document
 from write_rehearsal import (CONSOLE_KINDS, CORRECTNESS_CRITERIA, EDGES_PER_BACKBONE_ROUTER, PATCH_BYTES,
@@ -38,43 +39,62 @@ TIMEOUT_S = 6300
 VALID_MBPS_PER_CORE = 562.5
 MEMORY_GIB_PER_CORE = 4
 
-# (--zones, --console-factor, --time-factor)
-PRESETS = {"full": (ZONE_COUNT, 1, 1), "tenth": (5, 0.9, 1), "32-cores": (1, 0.34, 0.04)}
+
+@dataclass(frozen=True)
+class Size:
+    zone_count: int
+    console_factor: float
+    time_factor: float
+    routers_per_region: int = ROUTERS_PER_REGION
+    zipf_exponent: float = ZIPF_EXPONENT
+
+
+# A machine runs one region. With this exponent, the busiest has 31% of its zone's consoles, and about
+# 1 Gbit/s crosses between machines (journal/cluster-runs.md).
+SHARDED_ZIPF_EXPONENT = 0.25
+
+PRESETS = {"full": Size(ZONE_COUNT, 1, 1, zipf_exponent=SHARDED_ZIPF_EXPONENT),
+           "tenth": Size(8, 0.844, 1, routers_per_region=2, zipf_exponent=SHARDED_ZIPF_EXPONENT),
+           "32-cores": Size(1, 0.34, 0.04)}
 
 LIMIT_CRITERIA = [{"metric": "ordered_mean_ratio", "max": 1.15},
                   {"metric": "pooled_stretch", "statistic": "p99", "max": 1.25}]
 
 
 class Release(Rehearsal):
-    def __init__(self, zone_count: int, console_factor: float, time_factor: float) -> None:
+    def __init__(self, size: Size) -> None:
         super().__init__(rate_factor=1)
-        self.time_factor = time_factor
-        self.patch_bytes = round(PATCH_BYTES * time_factor)
-        self.port_mbps = PORT_MBPS * console_factor
-        self.zone_names = [f"zone{index}" for index in range(zone_count)]
+        self.size = size
+        self.routers_per_zone = REGIONS_PER_ZONE * size.routers_per_region
+        self.patch_bytes = round(PATCH_BYTES * size.time_factor)
+        self.port_mbps = PORT_MBPS * size.console_factor
+        self.zone_names = [f"zone{index}" for index in range(size.zone_count)]
         self.link_classes["port"] = make_bottleneck(self.port_mbps)
         for name in ("hotspot", "policed_hotspot"):
             self.link_classes[name]["metered"] = True
-        parent_name = self.add_tiers(max(zone_count * ROUTERS_PER_ZONE // EDGES_PER_BACKBONE_ROUTER, 2))
-        for index in range(zone_count):
-            self.add_zone(index, parent_name, CONSOLE_COUNT / ZONE_COUNT * console_factor)
+        self.edge_count = size.zone_count * self.routers_per_zone
+        parent_name = self.add_tiers(max(self.edge_count // EDGES_PER_BACKBONE_ROUTER, 2))
+        consoles_per_router = CONSOLE_COUNT / ZONE_COUNT / ROUTERS_PER_ZONE * size.console_factor
+        for index in range(size.zone_count):
+            self.add_zone(index, parent_name, consoles_per_router * self.routers_per_zone)
         for group in self.router_groups:
-            group["cache_mib"] = math.ceil(CACHE_MIB * max(time_factor, 0.125))
+            group["cache_mib"] = math.ceil(CACHE_MIB * max(size.time_factor, 0.125))
 
     def scale_time(self, time_s: float) -> float:
-        return round(time_s * self.time_factor, 3)
+        return round(time_s * self.size.time_factor, 3)
 
     def add_zone(self, zone_index: int, parent_name: str, console_count: float) -> None:
         name = self.zone_names[zone_index]
-        self.add_routers(name, ROUTERS_PER_ZONE, region_count=REGIONS_PER_ZONE, egress_link_class="port",
-                         **({"zone": True} if len(self.zone_names) > 1 else {}))
+        self.add_routers(name, self.routers_per_zone, region_count=REGIONS_PER_ZONE,
+                         egress_link_class="port", **({"zone": True} if self.size.zone_count > 1 else {}))
         self.links.append(
-            make_links(name, parent_name, "backbone", degree=2, offset=zone_index * ROUTERS_PER_ZONE))
+            make_links(name, parent_name, "backbone", degree=2, offset=zone_index * self.routers_per_zone))
         arrival = {"process": "truncated_exponential", "end_s": self.scale_time(ARRIVAL_END_S),
                    "scale_s": self.scale_time(ARRIVAL_SCALE_S)}
         for console in CONSOLE_KINDS:
             if console.content == "patch":
-                self.add_consoles(name, console, console_count, arrival, zipf_exponent=ZIPF_EXPONENT)
+                self.add_consoles(name, console, console_count, arrival,
+                                  zipf_exponent=self.size.zipf_exponent)
 
     def list_faults(self, seed: int) -> list[Table]:
         generator = random.Random(seed)
@@ -84,11 +104,11 @@ class Release(Rehearsal):
             *({**crash, "group": group["name"], "fraction": 0.1} for group in self.router_groups
               if group["name"] not in self.zone_names)]
         for zone_index, name in enumerate(self.zone_names):
-            indices = list(range(ROUTERS_PER_ZONE))
+            indices = list(range(self.routers_per_zone))
             if zone_index % ZONES_PER_LOST_REGION == 0:
                 # Consoles bootstrap at the first region, so they could not start without it.
-                first_index = generator.randrange(1, REGIONS_PER_ZONE) * ROUTERS_PER_REGION
-                lost_indices = [indices.pop(first_index) for _ in range(ROUTERS_PER_REGION)]
+                first_index = generator.randrange(1, REGIONS_PER_ZONE) * self.size.routers_per_region
+                lost_indices = [indices.pop(first_index) for _ in range(self.size.routers_per_region)]
                 faults.append({"action": "crash", "group": name, "indices": lost_indices,
                                "duration_s": OUTAGE_DURATION_S})
             crashed_index, slow_index = generator.sample(indices, 2)
@@ -101,7 +121,7 @@ class Release(Rehearsal):
     def format_release(self, seed: int, criteria: list[Table]) -> str:
         console_count = sum(group["count"] for group in self.client_groups)
         router_count = sum(group["count"] for group in self.router_groups)
-        core_count = math.ceil(len(self.zone_names) * ROUTERS_PER_ZONE * self.port_mbps / VALID_MBPS_PER_CORE)
+        core_count = math.ceil(self.edge_count * self.port_mbps / VALID_MBPS_PER_CORE)
         return format_document({
             "schema_version": 1,
             "name": f"release-{console_count}",
@@ -126,9 +146,10 @@ def parse_factor(text: str) -> float:
 
 
 def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("preset", choices=PRESETS, help="sets the defaults of the next three options")
-    parser.add_argument("--zones", type=int, choices=range(1, ZONE_COUNT + 1), metavar="N",
-                        help=f"the number of zones with {ROUTERS_PER_ZONE} edge routers each")
+    parser.add_argument("preset", choices=PRESETS, help="sets the defaults of the next four options")
+    parser.add_argument("--zones", type=int, choices=range(1, 101), metavar="N",
+                        help=f"the number of zones with {REGIONS_PER_ZONE} regions each")
+    parser.add_argument("--routers-per-region", type=int, choices=range(1, 9), metavar="N")
     parser.add_argument("--console-factor", type=parse_factor,
                         help="multiplies each zone's consoles and the rate of its ports")
     parser.add_argument("--time-factor", type=parse_factor,
@@ -139,9 +160,10 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def make_release(arguments: argparse.Namespace) -> Release:
-    zone_count, console_factor, time_factor = PRESETS[arguments.preset]
-    return Release(arguments.zones or zone_count, arguments.console_factor or console_factor,
-                   arguments.time_factor or time_factor)
+    options = {"zone_count": arguments.zones, "routers_per_region": arguments.routers_per_region,
+               "console_factor": arguments.console_factor, "time_factor": arguments.time_factor}
+    overrides = {key: value for key, value in options.items() if value}
+    return Release(replace(PRESETS[arguments.preset], **overrides))
 
 
 def format_scenario(arguments: argparse.Namespace) -> str:

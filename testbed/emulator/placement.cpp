@@ -4,8 +4,6 @@
 #include <map>
 #include <numeric>
 
-#include "testbed/emulator/port_placement.hpp"
-
 namespace rankcast::testbed {
 namespace {
 
@@ -79,7 +77,6 @@ std::vector<size_t> assign_shards(const Scenario& scenario, size_t shard_count) 
     for (const size_t host_index : unit.host_indices)
       shard_indices[host_index] = static_cast<size_t>(shard - counts_and_loads.begin());
   }
-  place_ports(scenario, shard_count, shard_indices);
   return shard_indices;
 }
 

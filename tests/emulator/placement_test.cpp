@@ -7,7 +7,7 @@
 namespace rankcast::testbed {
 namespace {
 
-TEST(PlacementTest, EqualPortsGiveShardsEqualClientsDespiteSkewedRegions) {
+TEST(PlacementTest, KeepsEachRegionWithItsClientsOnOneShard) {
   const Scenario scenario = parse_scenario(R"(schema_version = 1
 link_classes.any = {downlink_mbps = 100, uplink_mbps = 100, rtt_ms = 20}
 node_groups = [{name = "edge", role = "router", count = 12, region_count = 4, egress_link_class = "any"},
@@ -26,19 +26,15 @@ shared_link_class = "any"
 clients_per_shared_link = 5)")
                                 .value();
   const HopPlan plan = plan_hops(scenario);
-  for (const size_t shard_count : {2, 4, 6}) {
-    const Placement placement = place_hosts(scenario, plan, shard_count, 3);
-    for (size_t index = 0; index < 12; ++index)
-      EXPECT_EQ(placement.host_shard_indices[index], index * shard_count / 12);
-    std::vector<size_t> client_counts(shard_count);
-    for (size_t index = 13; index < scenario.hosts.size(); ++index) {
-      const size_t shard_index = placement.host_shard_indices[index];
-      ++client_counts[shard_index];
-      const ScenarioLink& link = scenario.links[scenario.hosts[index].link_indices.front()];
-      EXPECT_EQ(placement.hop_locations[link.shared_link_index.value()].shard_index, shard_index);
-      EXPECT_TRUE(shard_index > 0 || placement.host_shard_indices[link.upstream_host_index] == 0);
-    }
-    EXPECT_LE(std::ranges::max(client_counts), 1260 / shard_count);
+  const Placement placement = place_hosts(scenario, plan, 4, 3);
+  // The regions are in descending order of load.
+  for (size_t index = 0; index < 12; ++index) EXPECT_EQ(placement.host_shard_indices[index], index / 3);
+  EXPECT_EQ(placement.host_shard_indices[12], 3);
+  for (size_t index = 13; index < scenario.hosts.size(); ++index) {
+    const ScenarioLink& link = scenario.links[scenario.hosts[index].link_indices.front()];
+    const size_t shard_index = placement.host_shard_indices[link.upstream_host_index];
+    EXPECT_EQ(placement.host_shard_indices[index], shard_index);
+    EXPECT_EQ(placement.hop_locations[link.shared_link_index.value()].shard_index, shard_index);
   }
 }
 
