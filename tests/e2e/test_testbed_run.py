@@ -418,17 +418,23 @@ def test_run_has_tcp_flows_and_offset_clocks(start_run, tmp_path):
     assert str(time.gmtime().tm_year + 10) in (tmp_path / "work/logs/edge-0.log").read_text()
 
 
-def test_run_has_router_limits_added_loss_and_an_egress_link_between_nodes(start_run, tmp_path):
+def test_run_has_router_limits_added_loss_and_an_egress_link_between_nodes(start_run):
     fault = make_fault("add_loss", "console", at_s=0, probability=0.1)
     scenario = make_scenario(make_clients("hash_sink"), fault)
-    scenario = scenario.replace("cache_mib = 64",
-                                "cache_mib = 64, egress_limit_mbps = 2, disk_cache_mib = 16")
+    scenario = scenario.replace("cache_mib = 64", "cache_mib = 64, egress_limit_mbps = 2")
     scenario = scenario.replace('role = "origin"', 'role = "origin", egress_link_class = "backbone"')
     scenario = scenario.replace("degree = 2", "degree = 2, egress = true")
-    report = start_run(scenario, "--work-directory", tmp_path / "work").read_report()
+    report = start_run(scenario).read_report()
     assert report["metrics"]["completion_time_s"]["min"] > 4
     assert report["metrics"]["send_amplification"]["min"] > 1.15
     assert sum(sum(link["transmitted_bytes"]) for link in report["shared_links"]) > 2_000_000
+
+
+def test_run_has_a_disk_tier(start_run, tmp_path):
+    # A console with two routers does not make either fetch every generation.
+    scenario = make_scenario(make_clients("hash_sink")).replace('group = "spare"', 'group = "edge"')
+    scenario = scenario.replace("cache_mib = 64", "cache_mib = 64, disk_cache_mib = 16")
+    start_run(scenario, "--work-directory", tmp_path / "work").read_report()
     assert any(path.stat().st_size > 2_000_000 for path in (tmp_path / "work").glob("**/edge-0/*"))
 
 

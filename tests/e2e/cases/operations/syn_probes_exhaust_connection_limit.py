@@ -25,6 +25,14 @@ def load_gateway_rules(rules):
                          f"{rules}\n}}\n}}\n")
 
 
+def limit_connections():
+    """`ct count` would also count repeated SYNs on loopback, so a set holds the source ports."""
+    run_tool(f"nft add table inet gateway {{ set connections {{ typeof meta l4proto . th sport; "
+             f"size {CONNECTION_LIMIT}; flags dynamic, timeout; timeout 120s; }}; }}")
+    load_gateway_rules(f"ip saddr {console_address} add @connections {{ meta l4proto . th sport }} accept\n"
+                       f"ip saddr {console_address} counter drop")
+
+
 def start_fetch():
     return network.start_fetch(NAME, [f"{router},source={console_address}"],
                                arguments=["--rate-limit", "2Mbit/s"], timeout_s=FETCH_TIMEOUT_S)
@@ -39,7 +47,7 @@ console_address = get_console_address(0)
 if IS_UDP_BLOCKED:
     load_gateway_rules(f"ip saddr {console_address} meta l4proto udp drop")
 if not IS_CONTROL:
-    load_gateway_rules(f"ip saddr {console_address} ct state new ct count over {CONNECTION_LIMIT} drop")
+    limit_connections()
 if IS_UDP_BLOCKED:
     fetch = start_fetch()
     time.sleep(2)
@@ -49,4 +57,7 @@ if not IS_UDP_BLOCKED:
 time.sleep(OUTAGE_S)
 run_tool("nft delete table inet faults")
 fetch.wait_for_exit(90)
-report_result(fetch.sha256 == publish.sha256, f"expected exit 0, got {fetch.format_outcome()}")
+# A later attempt can succeed by chance, with a source port that is already tracked.
+has_reached_limit = not IS_CONTROL and "counter packets 0 " not in run_tool("nft list table inet gateway")
+report_result(fetch.sha256 == publish.sha256 and not has_reached_limit,
+              f"expected exit 0 below the limit, got {fetch.format_outcome()}; {has_reached_limit=}")
