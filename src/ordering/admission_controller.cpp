@@ -29,7 +29,10 @@ constexpr double kMinorDeficitSeconds = 0.1;
 constexpr double kSuccessSeconds = 6;
 constexpr double kMaxSuccessCount = 2;
 
-/// While the deficit is minor, the capacity follows a lower rate with this delay.
+// Above this deficit, 1.4 times the load has not filled the port, so the capacity follows the lower rate with
+// this delay. At a lower load, the shortfall may be due to overstated link rates. Following it would admit
+// still less, without end.
+constexpr double kSlowPortDeficitSeconds = 0.25;
 constexpr double kCapacityMemorySeconds = 10;
 
 /// A higher capacity means that the port has recovered, or that a new console does not cross the bottleneck.
@@ -79,7 +82,7 @@ bool AdmissionController::is_cpu_saturated() const { return cpu_loads_.get_mean(
 
 double AdmissionController::get_peak_decay() const {
   if (!is_ordering_ || is_cpu_saturated()) return 1;
-  return deficit_s_ < kMinorDeficitSeconds ? kSampleSeconds / kCapacityMemorySeconds : 0;
+  return deficit_s_ > kSlowPortDeficitSeconds ? kSampleSeconds / kCapacityMemorySeconds : 0;
 }
 
 void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& sample) {

@@ -154,6 +154,19 @@ TEST(PortSchedulerTest, SharesEquallyIfTheConsolesHaveOtherLimits) {
   EXPECT_LT(compare_policies(crowd).max_stretch, 1.05);
 }
 
+TEST(PortSchedulerTest, KeepsThePortFullForMinutesIfAllLinkRatesAreOverstated) {
+  for (const double rate_ratio : {1.08, 1.15, 1.3}) {
+    Crowd crowd = make_crowd();
+    for (FluidConsole& console : crowd) {
+      console.link_rate /= 5;
+      console.limit_rate = console.link_rate / rate_ratio;
+    }
+    const Comparison result = compare_policies(crowd, [](double) { return kPortRate / 5; });
+    EXPECT_GT(result.mean_gain, 1.5) << "rate_ratio " << rate_ratio;
+    EXPECT_LT(result.max_stretch, 1.2) << "rate_ratio " << rate_ratio;
+  }
+}
+
 TEST(PortSchedulerTest, ConsolesWithoutDeclarationsKeepTheirShares) {
   for (const size_t stride : {2, 10}) {
     Crowd crowd = make_crowd();
