@@ -72,7 +72,7 @@ Every output was a published version, and every waiting command finished. A rest
 - An origin that returns alone no longer learns a withdrawal from a router, nor a record whose two copies are both unreadable. It still takes the key of a release.
 - A withdrawal that only an unreachable router has is lost. Before, it returned unless the name had changed.
 - A name that exists only in a store from the lost period returns with that store; see [the bug](bugs/records/later-backup-revives-lost-name.md).
-- The import trusts files that it has not verified; see [the bug](bugs/records/recovery-imports-partial-content.md).
+- The import at first trusted files that it had not verified; see [the bug](bugs/records/recovery-imports-partial-content.md).
 - A repeated `channel set --at-release` and a `channel set` to the current target leave the same record. Before the release, the recovery keeps the switch in both cases, and lists it.
 - We had checked only the tests of origins. The testbed's imported stores looked restored too, so no simulated origin voted, and 180 tests failed in the next full run. The import now marks them intact.
 - The change adds more lines than it removes. The gain is one rule for ordering records.

@@ -61,7 +61,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
         verifier_(std::move(unverified_ids), store_, executor, inventory_, scrubber_),
         uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
                  replicator_, escrow_),
-        recovery_(store_.get_id(), faces_, routing_.get_catalog(), membership_, writer_, inventory_, escrow_,
+        recovery_(store_, executor, faces_, routing_.get_catalog(), membership_, writer_, inventory_, escrow_,
                   switches_, [this](const RecordPointer& record) { store_record(record); }),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
                          switches_, recovery_),
@@ -268,11 +268,12 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
       std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now, unix_time),
                 node.gate_.poll(now), node.releases_.poll(now), node.switches_.poll(now)});
   node.remove_restored_orphans();
-  node.recovery_.send_pending_answers(unix_time);
+  const TimePoint recovery_deadline = node.recovery_.poll(now, unix_time);
   node.publish_service_.start_pending_purges();
-  return std::min({deadline, node.uploads_.poll(now), node.verifier_.poll(now), node.scrubber_.poll(now),
-                   node.replicator_.poll(now), node.transfers_.poll(now), node.poll_server(now),
-                   node.discovery_.poll(now, sink), node.surveys_.poll(now), node.faces_.poll(now, sink)});
+  return std::min({deadline, recovery_deadline, node.uploads_.poll(now), node.verifier_.poll(now),
+                   node.scrubber_.poll(now), node.replicator_.poll(now), node.transfers_.poll(now),
+                   node.poll_server(now), node.discovery_.poll(now, sink), node.surveys_.poll(now),
+                   node.faces_.poll(now, sink)});
 }
 
 Duration OriginNode::get_max_input_delay() const {

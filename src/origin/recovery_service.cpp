@@ -13,7 +13,12 @@ constexpr size_t kMaxPageNameCount = 2048;
 
 void RecoveryService::add_reported_record(const RecordPointer& record) {
   if (is_migrated(*record) || catalog_->get_records(record->get_name()).covers_record(*record)) return;
-  reported_records_[record->get_name()].add_record(record);
+  RecordSet& records = reported_records_[record->get_name()];
+  const Manifest* manifest = record->get_manifest();
+  if (manifest != nullptr && !records.covers_record(*record) && !has_completed_upload(*manifest) &&
+      inventory_->has_files(manifest->content_id))
+    copies_.add_manifest({record, manifest});
+  records.add_record(record);
   membership_->mark_history_reported();
 }
 
@@ -73,8 +78,9 @@ Result<> RecoveryService::check_epoch_start(const EpochStart& request) const {
   return {};
 }
 
-void RecoveryService::send_pending_answers(uint64_t unix_time) {
-  if (!pending_queries_.empty() && !membership_->get_status().is_discovering) {
+TimePoint RecoveryService::poll(TimePoint now, uint64_t unix_time) {
+  const TimePoint deadline = copies_.poll(now);
+  if (!pending_queries_.empty() && copies_.is_idle() && !membership_->get_status().is_discovering) {
     for (const auto& [face_id, after_name] : std::exchange(pending_queries_, {}))
       send_page(face_id, after_name, unix_time);
   }
@@ -84,6 +90,7 @@ void RecoveryService::send_pending_answers(uint64_t unix_time) {
     send_store_result(*faces_, item.first, store_id_, {});
     return true;
   });
+  return deadline;
 }
 
 void RecoveryService::send_page(FaceId face_id, const std::string& after_name, uint64_t unix_time) {
@@ -127,13 +134,16 @@ bool RecoveryService::is_trusted(const NameRecord& record) const {
          trust_store.is_key_trusted(record.get_publisher_key(), record.get_name());
 }
 
-bool RecoveryService::has_content(const Manifest& manifest) const {
-  // The backup of a running origin can have the files of a content without any record of it.
+bool RecoveryService::has_completed_upload(const Manifest& manifest) const {
   const auto entry = inventory_->find_entry(get_reference(manifest));
-  const bool has_data = entry ? entry->is_complete || entry->was_complete
-                              : inventory_->has_files(manifest.content_id) &&
-                                    (!inventory_->has_entry(manifest.content_id) ||
-                                     inventory_->has_generations(manifest, &Inventory::Entry::is_complete));
+  if (entry) return entry->is_complete || entry->was_complete;
+  return inventory_->has_entry(manifest.content_id) &&
+         inventory_->has_generations(manifest, &Inventory::Entry::is_complete);
+}
+
+bool RecoveryService::has_content(const Manifest& manifest) const {
+  const bool has_data = has_completed_upload(manifest) ||
+                        (copies_.is_verified(manifest) && inventory_->has_files(manifest.content_id));
   return has_data && (!manifest.is_embargoed() || escrow_->find_key(manifest));
 }
 

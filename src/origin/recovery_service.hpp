@@ -3,6 +3,7 @@
 #pragma once
 
 #include "origin/key_escrow.hpp"
+#include "origin/reported_copy_verifier.hpp"
 #include "origin/switch_scheduler.hpp"
 #include "origin_protocol/publish_messages.hpp"
 
@@ -12,10 +13,10 @@ class RecoveryService {
  public:
   using RecordHandler = std::function<void(const RecordPointer&)>;
 
-  RecoveryService(const StoreId& store_id, FaceTable& faces, const Catalog& catalog, Membership& membership,
-                  RecordWriter& writer, const Inventory& inventory, const KeyEscrow& escrow,
-                  const SwitchScheduler& switches, RecordHandler store_record)
-      : store_id_(store_id),
+  RecoveryService(const Store& store, Executor& executor, FaceTable& faces, const Catalog& catalog,
+                  Membership& membership, RecordWriter& writer, const Inventory& inventory,
+                  const KeyEscrow& escrow, const SwitchScheduler& switches, RecordHandler store_record)
+      : store_id_(store.get_id()),
         faces_(&faces),
         catalog_(&catalog),
         membership_(&membership),
@@ -23,7 +24,8 @@ class RecoveryService {
         inventory_(&inventory),
         escrow_(&escrow),
         switches_(&switches),
-        store_record_(std::move(store_record)) {}
+        store_record_(std::move(store_record)),
+        copies_(store, executor) {}
 
   /// Takes a verified record that a router has and the reachable origins lack.
   void add_reported_record(const RecordPointer& record);
@@ -34,13 +36,14 @@ class RecoveryService {
   void start_epoch(FaceId face_id, const EpochStart& request);
   void handle_face_down(FaceId face_id);
 
-  /// Call it after Membership::poll(), which reports `unix_time` too.
-  void send_pending_answers(uint64_t unix_time);
+  /// Call it after Membership::poll(), which reports `unix_time` too. Returns the next deadline.
+  TimePoint poll(TimePoint now, uint64_t unix_time);
 
  private:
   void send_page(FaceId face_id, const std::string& after_name, uint64_t unix_time);
   void send_row(FaceId face_id, RecordSource source, const NameRecord& record);
   [[nodiscard]] bool is_trusted(const NameRecord& record) const;
+  [[nodiscard]] bool has_completed_upload(const Manifest& manifest) const;
   [[nodiscard]] bool has_content(const Manifest& manifest) const;
   [[nodiscard]] Result<> check_epoch_start(const EpochStart& request) const;
 
@@ -53,6 +56,7 @@ class RecoveryService {
   const KeyEscrow* escrow_;
   const SwitchScheduler* switches_;
   RecordHandler store_record_;
+  ReportedCopyVerifier copies_;
   std::map<std::string, RecordSet> reported_records_;
   std::map<FaceId, std::string> pending_queries_;  ///< With RecoveryQuery::after_name.
   std::map<FaceId, uint64_t> pending_epochs_;
