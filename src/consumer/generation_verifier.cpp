@@ -78,9 +78,17 @@ void GenerationVerifier::report_mismatch(TimePoint now, const GenerationFetch& f
 
 // A quarantined hop is usable only if no other works. If 1% of its slices are wrong, so are 9 of 10 attempts.
 bool GenerationVerifier::should_correct_attempt(TimePoint now, const GenerationFetch& fetch) {
-  return (correction_penalty_ < kMaxCorrectionPenalty || now >= correction_retry_time_) &&
-         std::ranges::any_of(hops_->list_usable_hops(now, *fetch.content),
-                             [now](const NextHop* hop) { return hop->is_quarantined(now); });
+  if (correction_penalty_ >= kMaxCorrectionPenalty && now < correction_retry_time_) return false;
+  const auto is_quarantined = [now](const NextHop* hop) {
+    return hop != nullptr && hop->is_quarantined(now);
+  };
+  const HopList hops = hops_->list_usable_hops(now, *fetch.content);
+  // An overloaded hop is unusable only until one of its requests ends.
+  if (hops.empty()) {
+    return std::ranges::any_of(fetch.attempt->sources, is_quarantined,
+                               [this](const auto& source) { return hops_->find_hop(source.face_id); });
+  }
+  return std::ranges::any_of(hops, is_quarantined);
 }
 
 void GenerationVerifier::discard_attempt(GenerationFetch& fetch) {

@@ -1,5 +1,6 @@
 #include "consumer/interest_sender.hpp"
 
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -74,8 +75,23 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
       blocked_keys_.push_back(fetch.key);
     }
   }
+  if (is_memory_bound && is_systematic && strategy_->has_competing_requesters())
+    request_spare_slices(now, fetch, *select_least_loaded_hop(hops));
   fetch.has_sent_interest = true;
   fetch.last_interest_time = now;
+}
+
+// A round of repairs would hold the generation's memory for another round trip, while the link has room.
+void InterestSender::request_spare_slices(TimePoint now, GenerationFetch& fetch, NextHop& hop) {
+  if (!hop.is_lossy() || hop.smoothed_rtt < hop.get_transfer_time(sum_counts(fetch.full_ranks))) return;
+  StripeCounts counts = fetch.full_ranks;
+  for (uint8_t& count : counts) {
+    // The mean loss of a stripe plus two standard deviations.
+    const double loss_count = count * hop.link.loss_rate;
+    count =
+        static_cast<uint8_t>(std::min<double>(count, std::ceil(loss_count + (2 * std::sqrt(loss_count)))));
+  }
+  send_duplicate(now, {&fetch, &hop, counts});
 }
 
 bool InterestSender::is_memory_full() const {

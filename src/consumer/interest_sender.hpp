@@ -41,6 +41,7 @@ class InterestSender {
   bool send_interest(TimePoint now, GenerationFetch& fetch, NextHop& hop, Interest interest,
                      RequestKind kind = RequestKind::kDemand);
   void send_reservation(TimePoint now, GenerationFetch& fetch, NextHop& hop);
+  void request_spare_slices(TimePoint now, GenerationFetch& fetch, NextHop& hop);
 
   /// Returns one of the Nacks if every neighbor that may be asked has rejected the generation.
   std::optional<Nack> find_common_rejection(TimePoint now, const GenerationFetch& fetch);

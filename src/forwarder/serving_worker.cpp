@@ -195,6 +195,7 @@ void ServingWorker::handle_forwarder_message(TimePoint /*now*/, const DirectoryM
 }
 
 void ServingWorker::handle_forwarder_message(TimePoint now, const ShedRequest& request) {
+  service_agent_.record_memory_wait(now);
   std::vector<FaceUsage> usages;
   for (const FaceId face_id : faces_.list_faces()) {
     if (request.exempt_face == WorkerFaceId{worker_index_, face_id}) continue;

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kScanPeriod = 1s;
 
 /// An address needs one period for each generation that its consoles wait for, so that many sessions gain
-/// little priority. The limit bounds the wait of the consoles behind a carrier NAT.
+/// little priority over other addresses. The limit bounds the wait of the consoles behind a carrier NAT.
 constexpr size_t kMaxStallPeriodCount = 5;
 
 // The waits of consoles without a demand are kept for the default timeout of a fetch.
@@ -74,10 +74,11 @@ void StallDetector::scan_consoles(TimePoint now, std::vector<StalledMiss>& misse
     console_demands[{*demand->client_address, demand->requester}].push_back(demand);
     address_keys[*demand->client_address].insert(demand->interest.key);
   }
+  const size_t max_period_count = address_keys.size() > 1 ? kMaxStallPeriodCount : 1;
   for (const auto& [console, demands] : console_demands) {
     Wait& wait = update_wait(now, console, demands);
     const auto period_count =
-        static_cast<Duration::rep>(std::min(address_keys[console.first].size(), kMaxStallPeriodCount));
+        static_cast<Duration::rep>(std::min(address_keys[console.first].size(), max_period_count));
     if (wait.stalled_miss) {
       misses.push_back(select_miss(wait.stalled_miss->stall_time, wait, demands));
     } else if (now >= wait.start_time + (period_count * kScanPeriod)) {

@@ -114,7 +114,7 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
   };
   const bool is_idle = !client.demand && client.counts.sent_slice_count == previous.sent_slice_count;
   client.idle_count = is_idle ? client.idle_count + 1 : 0;
-  const bool is_backlogged = client.counts.queued_slice_count > 0;
+  const bool is_backlogged = client.counts.queued_slice_count > 0 || is_memory_bound(now);
   client.backlog_fraction =
       client.status.state == ServiceState::kWaiting
           ? 1
@@ -141,7 +141,7 @@ void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, co
                             static_cast<double>(client.counts.sent_slice_count + 1);
   const bool measures_link = !client.demand && now > client.tcp_start_time + kMinTcpDeclarationDelay &&
                              now < client.tcp_start_time + kMaxTcpDeclarationDelay;
-  const double rate_limit = measures_link ? INFINITY : grant.rate_limit;
+  const double rate_limit = measures_link || is_memory_bound(now) ? INFINITY : grant.rate_limit;
   faces_->set_send_rate_limit(face_id, rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
   update_status(now, face_id, client, grant.status);
 }

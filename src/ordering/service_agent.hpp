@@ -16,6 +16,10 @@ class ServiceAgent final : private FaceListener {
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Call it while misses wait for memory that answers pin. All faces then count as backlogged, and none has
+  /// a rate limit, which would prolong its pins (journal/bugs/transfers/very-small-cache-at-a-full-port.md).
+  void record_memory_wait(TimePoint now) { memory_wait_time_ = now; }
+
  private:
   struct Client {
     std::optional<ServiceDemand> demand;
@@ -34,6 +38,7 @@ class ServiceAgent final : private FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
+  [[nodiscard]] bool is_memory_bound(TimePoint now) const { return now < memory_wait_time_ + 500ms; }
   void activate_face(FaceId face_id);
   void update_idle_faces();
   FaceReport make_report(TimePoint now, FaceId face_id, Client& client) const;
@@ -51,6 +56,7 @@ class ServiceAgent final : private FaceListener {
   std::map<FaceId, uint64_t> idle_faces_;
   FaceId checked_face_id_{};
   TimePoint report_time_;
+  TimePoint memory_wait_time_ = TimePoint::min();
   TimePoint next_report_time_ = kNoDeadline;
 };
 

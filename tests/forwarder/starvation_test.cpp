@@ -130,6 +130,14 @@ INSTANTIATE_TEST_SUITE_P(Demands, SharedAddressTest,
                                          SharedAddressCase{40, 64 << 20, 21s},
                                          SharedAddressCase{40, 4 << 20, 21s}));
 
+TEST_F(RouterNetworkTest, ConsolesOfTheOnlyAddressStallAfterOnePeriod) {
+  const TestRouter& router = add_router({{add_origin(40), make_symmetric_link(2, 20ms)}});
+  for (GenerationIndex index = 0; ProbeNode * probe : add_probes_behind_nat(router, 10))
+    probe->send_interest({get_key(index++)});
+  network.run_for(2500ms);
+  EXPECT_GE(router.get_metric("rankcast_pit_stalled_entries_total"), 5);
+}
+
 class SaturatedUplinkTest : public RouterNetworkTest {
  public:
   /// Returns a router that reaches `count` different contents of at least 4 MiB.

@@ -1,4 +1,4 @@
-// 24 slow consoles fetch their own contents through a cache that holds 7 generations.
+// 24 consoles fetch through a cache that holds fewer generations.
 #include <gtest/gtest.h>
 
 #include "testbed/simulator/simulated_run.hpp"
@@ -45,6 +45,29 @@ TEST(CrowdedCacheTest, ServesMoreConsolesAtOnceThanItHoldsGenerations) {
 
 TEST(CrowdedCacheTest, TruncatesFewAnswersOverASaturatedUplink) {
   EXPECT_LT(simulate_crowded_cache(2, "", PayloadMode::kOmitted, 4).get_metric("origin_amplification"), 1.75);
+}
+
+TEST(CrowdedCacheTest, OrdersACrowdThatWaitsForMemory) {
+  const SimulatedRun run = simulate_text(R"(schema_version = 1
+run = {unavailable_timeout_s = 6}
+content = [{name = "patch", sizes_bytes = [4000000, 6000000, 10000000]}]
+node_groups = [{name = "origin", role = "origin", count = 2},
+               {name = "edge", role = "router", count = 1, cache_mib = 1, egress_limit_mbps = 24}]
+links = [{downstream = "edge", upstream = "origin", link_class = "backbone"}]
+[[client_groups]]
+name = "console"
+content = "patch"
+count = 24
+arrival = {end_s = 10}
+interfaces = [{router_group = "edge", link_class = "access"}]
+[link_classes]
+backbone = {downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 1}
+access = {downlink_mbps = 16, uplink_mbps = 10, rtt_ms = 2}
+)",
+                                         {.payload_mode = PayloadMode::kOmitted});
+  EXPECT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
+  // Without the order, the mean is 35 to 41 s.
+  EXPECT_LT(run.get_metric("completion_time_s", Statistic::kMean), 32) << run.summary;
 }
 
 }  // namespace
