@@ -26,6 +26,7 @@ void add_channel_wait_command(CLI::App& channel_command);
 void add_unpublish_command(CLI::App& app);
 void add_purge_command(CLI::App& app);
 void add_recover_history_command(CLI::App& app);
+void add_mirror_command(CLI::App& app);
 void add_list_command(CLI::App& app);
 void add_info_command(CLI::App& app);
 void add_verify_command(CLI::App& app);

@@ -66,6 +66,7 @@ nlohmann::json make_report(const std::string& name, const std::filesystem::path&
           {"slices_received", progress.slices_received},
           {"slices_non_innovative", progress.slices_non_innovative},
           {"slices_corrupt", progress.slices_corrupt},
+          {"mirror_bytes", progress.mirror_bytes},
           {"confirmed_by_origins", progress.is_confirmed_by_origins},
           {"displaced", progress.displaced_paths},
           {"paths", paths}};
@@ -94,6 +95,8 @@ void print_summary(const std::string& subject, const client::Progress& progress)
                   format_duration(from_seconds(elapsed_s)), format_rate(fetched_bytes * 8 / elapsed_s));
   if (progress.resumed_bytes > 0) summary += fmt::format(", {} resumed", format_size(progress.resumed_bytes));
   if (received_bytes < produced_bytes) summary += fmt::format(", {} downloaded", format_size(received_bytes));
+  if (progress.mirror_bytes > 0)
+    summary += fmt::format(", {} from mirrors", format_size(progress.mirror_bytes));
   print_line(summary);
 }
 

@@ -113,7 +113,7 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
   command.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
   command.add_flag("-q,--quiet", arguments.is_quiet, "Print no progress and no summary");
   command.footer(
-      "PATH is HOST:PORT, followed by any of these, each after a comma:\n"
+      "PATH is HOST:PORT or a mirror's https://HOST/PREFIX, followed by any of these, each after a comma:\n"
       "  HOST:PORT       an alternate router for the same link\n"
       "  interface=NAME  use only this network interface\n"
       "  interface=auto  use every wired interface; all: also those that can be metered\n"

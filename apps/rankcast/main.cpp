@@ -19,6 +19,7 @@ void add_commands(CLI::App& app) {
   add_channel_command(app);
   add_unpublish_command(app);
   add_purge_command(app);
+  add_mirror_command(app);
   add_list_command(app);
   add_info_command(app);
   add_verify_command(app);

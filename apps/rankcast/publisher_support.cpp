@@ -17,9 +17,16 @@ void log_warning(const std::string& message) { spdlog::warn("{}", message); }
 
 PublisherContext load_publisher_context(const NameChangeArguments& arguments, size_t required_origin_count,
                                         size_t preferred_origin_count) {
+  return make_publisher_context(arguments, get_or_throw(load_private_key(arguments.private_key_path)),
+                                required_origin_count, preferred_origin_count);
+}
+
+PublisherContext make_publisher_context(const OriginCommandArguments& arguments,
+                                        const PrivateKey& private_key, size_t required_origin_count,
+                                        size_t preferred_origin_count) {
   return {
       .identity = load_publisher_face_options(arguments.credentials).identity,
-      .private_key = get_or_throw(load_private_key(arguments.private_key_path)),
+      .private_key = private_key,
       .origins = resolve_endpoints(arguments.origin_addresses, {.required_count = required_origin_count,
                                                                 .timeout = arguments.timeout,
                                                                 .handle_warning = log_warning,

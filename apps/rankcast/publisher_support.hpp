@@ -29,6 +29,11 @@ struct NameChangeArguments : OriginCommandArguments {
 PublisherContext load_publisher_context(const NameChangeArguments& arguments,
                                         size_t required_origin_count = 1, size_t preferred_origin_count = 1);
 
+/// The same with a given key. A command that signs no name passes any.
+PublisherContext make_publisher_context(const OriginCommandArguments& arguments,
+                                        const PrivateKey& private_key, size_t required_origin_count = 1,
+                                        size_t preferred_origin_count = 1);
+
 /// Adds the positional argument NAME, --key, and the options of add_origin_command_options().
 void add_name_change_options(CLI::App& command, NameChangeArguments& arguments,
                              const std::string& name_description);

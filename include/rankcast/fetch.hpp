@@ -49,7 +49,7 @@ class Exception : public std::runtime_error {
 /// One local link. A fetch uses all of its paths at once.
 struct Path {
   /// HOST:PORT each. The path starts with the first router. It uses the others, and those to which they refer
-  /// it, if they raise its goodput.
+  /// it, if they raise its goodput. A mirror's path has only https://HOST/PREFIX.
   std::vector<std::string> routers;
 
   /// If not empty, the path uses only this network interface. In Options::paths, "auto" stands for one path
@@ -148,6 +148,9 @@ struct Progress {
   std::uint64_t downloaded_bytes = 0;
 
   bool is_queued = false;  ///< Its Queue has paused the fetch for another one.
+
+  /// The verified content bytes that mirrors have supplied. A change of the content does not restart it.
+  std::uint64_t mirror_bytes = 0;
 };
 
 /// A router whose port is full serves a few fetches at their full rate, while the others wait.

@@ -256,6 +256,7 @@ rankcast_status rankcast_set_background(rankcast_fetch* fetch, bool is_backgroun
 rankcast_status rankcast_get_progress(const rankcast_fetch* fetch, rankcast_progress* progress);
 rankcast_status rankcast_get_fetch_state(const rankcast_fetch* fetch, rankcast_fetch_state* state);
 rankcast_status rankcast_get_downloaded_bytes(const rankcast_fetch* fetch, uint64_t* downloaded_bytes);
+rankcast_status rankcast_get_mirror_bytes(const rankcast_fetch* fetch, uint64_t* mirror_bytes);
 rankcast_status rankcast_get_turn(const rankcast_fetch* fetch, rankcast_turn* turn);
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release);
 rankcast_status rankcast_get_path_progress(const rankcast_fetch* fetch, size_t path_index,

@@ -72,6 +72,7 @@ FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, Fe
       lookup_(&connection.get_lookup()),
       consumer_(&connection.get_consumer()),
       paths_(&connection.get_paths()),
+      mirrors_(connection, options, *this),
       is_preloading_(options.resolve.embargo_policy == EmbargoPolicy::kAcceptAndWait) {
   connection.begin_fetch(options, std::bind_front(&FetchJob::handle_generation, this));
   resolve_name(options.resolve);
@@ -79,7 +80,12 @@ FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, Fe
 
 TimePoint FetchJob::poll(TimePoint now) {
   if (!start_time_) start_time_ = now;
-  return result_ ? kNoDeadline : poll_transfer(now);
+  const TimePoint deadline = result_ ? kNoDeadline : poll_transfer(now);
+  if (result_) {
+    mirrors_.end_requests(now);
+    mirrors_.cancel_lookup();
+  }
+  return deadline;
 }
 
 void FetchJob::cancel_fetch() {
@@ -100,11 +106,13 @@ void FetchJob::repeat_name_requests() {
   has_probed_routers_ = false;
   resolver_->restart_request();
   lookup_->restart_lookup();
+  mirrors_.discard_records();
 }
 
 std::string FetchJob::describe_path_error(PathIndex index) const {
   const PathState state = paths_->get_statistics(index).state;
   if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
+  if (const MirrorPath* mirror = mirrors_.find_mirror(index)) return mirror->get_error_message();
   const auto face_id = paths_->find_face(index);
   if (!face_id) return paths_->describe_path_error(index);
   const NextHopStatus status = consumer_->get_next_hop_status(*face_id);
@@ -113,6 +121,36 @@ std::string FetchJob::describe_path_error(PathIndex index) const {
     return resolver_->get_path_status(*face_id);
   return status.last_nack_reason ? describe_nack(*status.last_nack_reason)
                                  : paths_->describe_path_error(index);
+}
+
+PathStatistics FetchJob::get_path_statistics(PathIndex index) const {
+  PathStatistics statistics = paths_->get_statistics(index);
+  const MirrorPath* mirror = mirrors_.find_mirror(index);
+  if (mirror == nullptr || !paths_->is_path_enabled(index)) return statistics;
+  statistics.state = mirror->has_requests() ? PathState::kActive : PathState::kStandby;
+  if (!mirror->get_error_message().empty()) statistics.state = PathState::kSilent;
+  return statistics;
+}
+
+void FetchJob::handle_mirror_generation(TimePoint now, const GenerationKey& key,
+                                        std::shared_ptr<const Generation> generation) {
+  mirror_bytes_ += generation->get_size();
+  handle_generation(now, key, std::move(generation));
+}
+
+void FetchJob::handle_mirror_rejection(const ContentId& content_id) {
+  if (mirrors_.replaces_routers() && has_optional_request(content_id))
+    unavailable_contents_.insert(content_id);
+}
+
+void FetchJob::cancel_content(const ContentId& content_id) {
+  consumer_->cancel_content(content_id);
+  mirrors_.cancel_content(content_id);
+}
+
+bool FetchJob::has_optional_request(const ContentId& content_id) const {
+  const auto request = optional_requests_.lower_bound({content_id, 0});
+  return request != optional_requests_.end() && request->content_id == content_id;
 }
 
 void FetchJob::handle_generation(TimePoint now, const GenerationKey& key,
@@ -168,6 +206,10 @@ void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>
 }
 
 void FetchJob::look_up_name(const std::string& name, const RecordHandler& handler) {
+  if (mirrors_.can_look_up_name()) {
+    mirrors_.look_up_name(name, handler);
+    return;
+  }
   const auto finish_lookup = [this, handler](TimePoint now, const RecordPointer& record) {
     are_all_routers_isolated_ = !record && lookup_->has_only_isolated_routers();
     resolver_->restart_request();
@@ -196,13 +238,10 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
     const std::optional<NackReason> reason = consumer_->get_next_hop_status(face_id).last_nack_reason;
     return reason == NackReason::kNoRoute || reason == NackReason::kUnavailable;
   };
-  const auto has_optional_request = [this](const ContentId& content_id) {
-    const auto request = optional_requests_.lower_bound({content_id, 0});
-    return request != optional_requests_.end() && request->content_id == content_id;
-  };
+  const auto has_request = std::bind_front(&FetchJob::has_optional_request, this);
   // An outage of the origins is likely to end before the download that would replace a started delta does.
   const bool is_interrupted =
-      !resolver_->has_current_path() && std::ranges::any_of(started_optional_contents_, has_optional_request);
+      !resolver_->has_current_path() && std::ranges::any_of(started_optional_contents_, has_request);
   // One router can lack a route while another waits for its upstream.
   const bool is_pending = std::ranges::any_of(paths_->list_faces(), [&](FaceId face_id) {
     return !has_rejected(face_id) && consumer_->get_next_hop_status(face_id).has_requests &&
@@ -215,13 +254,13 @@ TimePoint FetchJob::check_optional_requests(TimePoint now) {
   if (now >= end_time && std::ranges::any_of(paths_->list_faces(), has_rejected)) {
     for (const GenerationKey& key : optional_requests_) unavailable_contents_.insert(key.content_id);
   }
-  if (std::ranges::none_of(unavailable_contents_, has_optional_request))
+  if (std::ranges::none_of(unavailable_contents_, has_request))
     return now < end_time ? end_time : kNoDeadline;
   std::vector<GenerationKey> failed_keys;
   std::ranges::copy_if(optional_requests_, std::back_inserter(failed_keys), [this](const GenerationKey& key) {
     return unavailable_contents_.contains(key.content_id);
   });
-  for (const GenerationKey& key : failed_keys) consumer_->cancel_content(key.content_id);
+  for (const GenerationKey& key : failed_keys) cancel_content(key.content_id);
   for (const GenerationKey& key : failed_keys) handle_generation(now, key, nullptr);
   return now;
 }
@@ -313,10 +352,11 @@ void FetchJob::begin_content(TimePoint now) {
 }
 
 void FetchJob::cancel_requests() {
-  for (const ContentId& content_id : requested_contents_) consumer_->cancel_content(content_id);
+  for (const ContentId& content_id : requested_contents_) cancel_content(content_id);
   optional_requests_.clear();
   if (lookup_->is_running()) resolver_->restart_request();
   lookup_->cancel_lookup();
+  mirrors_.cancel_lookup();
 }
 
 FetchProgress FetchJob::get_progress() const {
@@ -331,6 +371,7 @@ FetchProgress FetchJob::get_progress() const {
   if (phase_ == Phase::kConfirming) progress.phase = OutputPhase::kVerifying;
   if (phase_ == Phase::kCommitting) progress.phase = OutputPhase::kCommitting;
   progress.is_confirmed_by_origins = progress_.is_confirmed_by_origins;
+  progress.mirror_bytes = mirror_bytes_;
   return progress;
 }
 
@@ -341,9 +382,13 @@ TimePoint FetchJob::poll_name_requests(TimePoint now) {
 }
 
 TimePoint FetchJob::poll_requests(TimePoint now) {
+  const bool needs_record = !manifest_ || phase_ == Phase::kConfirming || phase_ == Phase::kWaiting;
+  const bool needs_routers =
+      requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path();
+  const TimePoint mirror_deadline = mirrors_.poll(now, needs_routers);
   const bool can_resolution_change = !resolver_->is_idle(now);
-  const TimePoint deadline =
-      std::min({poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
+  const TimePoint deadline = std::min(
+      {mirror_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
   if (can_resolution_change && phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   return deadline;
 }
@@ -435,7 +480,8 @@ void FetchJob::apply_back_pressure() {
 
 TimePoint FetchJob::check_timeout(TimePoint now) {
   // Slices count as progress, because a generation can take longer than the timeout on a slow path.
-  last_progress_time_ = std::max(last_progress_time_, consumer_->get_last_progress_time());
+  last_progress_time_ =
+      std::max({last_progress_time_, consumer_->get_last_progress_time(), mirrors_.get_progress_time()});
   if (result_ || paths_->is_paused() || output_->has_pending_work()) return kNoDeadline;
   const Duration timeout =
       phase_ == Phase::kConfirming ? std::max(timeout_, kMinConfirmationTimeout) : timeout_;

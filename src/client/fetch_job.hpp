@@ -5,11 +5,12 @@
 
 #include "client/client_connection.hpp"
 #include "client/fetch_output.hpp"
+#include "client/mirror_set.hpp"
 
 namespace rankcast {
 
 /// FetchNode describes the methods that it forwards.
-class FetchJob final : private FetchOutputListener {
+class FetchJob final : private FetchOutputListener, private MirrorListener {
  public:
   FetchJob(ClientConnection& connection, const FetchOptions& options, FetchOutput& output);
   FetchJob(const FetchJob&) = delete;
@@ -35,6 +36,7 @@ class FetchJob final : private FetchOutputListener {
   }
   [[nodiscard]] FetchProgress get_progress() const;
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
+  [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;
 
  private:
   enum class Phase : uint8_t {
@@ -46,6 +48,11 @@ class FetchJob final : private FetchOutputListener {
 
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation);
+  void handle_mirror_generation(TimePoint now, const GenerationKey& key,
+                                std::shared_ptr<const Generation> generation) override;
+  void handle_mirror_rejection(const ContentId& content_id) override;
+  void cancel_content(const ContentId& content_id);
+  [[nodiscard]] bool has_optional_request(const ContentId& content_id) const;
   void request_range(GenerationIndex begin, GenerationIndex end) override;
   void watch_scarcity(const ContentId& content_id, const ScarcityHandler& handler) override;
   void request_content_range(const std::shared_ptr<const Manifest>& content, GenerationIndex begin,
@@ -100,12 +107,14 @@ class FetchJob final : private FetchOutputListener {
   NameLookup* lookup_;
   Consumer* consumer_;
   PathSet* paths_;
+  MirrorSet mirrors_;
 
   std::shared_ptr<const Manifest> manifest_;
   Resolution resolution_;
   GenerationIndex data_generation_count_ = 0;
   size_t requested_count_ = 0;             ///< Generations that the output has requested and not received.
   uint64_t received_bytes_ = 0;            // Of all contents.
+  uint64_t mirror_bytes_ = 0;              ///< The part of those from mirrors.
   std::optional<size_t> announced_count_;  ///< Generations that it has announced and not requested.
   std::set<ContentId> requested_contents_;
   std::set<GenerationKey> optional_requests_;

@@ -164,13 +164,13 @@ const ConsumerCounters& FetchNode::get_counters() const { return connection_->ge
 std::vector<PathStatistics> FetchNode::get_path_statistics() const {
   std::vector<PathStatistics> statistics(connection_->get_paths().get_path_count());
   for (PathIndex index = 0; index < statistics.size(); ++index) {
-    statistics[index] = connection_->get_paths().get_statistics(index);
+    statistics[index] = job_->get_path_statistics(index);
   }
   return statistics;
 }
 
 PathStatistics FetchNode::get_path_statistics(PathIndex index) const {
-  return connection_->get_paths().get_statistics(index);
+  return job_->get_path_statistics(index);
 }
 
 std::string FetchNode::describe_path_error(PathIndex index) const { return job_->describe_path_error(index); }

@@ -28,6 +28,8 @@ struct FetchProgress {
   std::optional<uint64_t> disk_bytes;      ///< The free space that the installation needs.
   bool is_confirmed_by_origins = false;    ///< Valid from OutputPhase::kCommitting.
   uint64_t downloaded_bytes = 0;           ///< Of `download_bytes`. The fetch counts them.
+  uint64_t mirror_bytes =
+      0;  ///< The verified bytes from mirrors, of all contents since the start of the fetch.
 };
 
 struct UnorderedRequest {

@@ -1,6 +1,7 @@
 // The configuration and the observable state of one path of a fetch.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "base/time.hpp"
 
 namespace rankcast {
+
+class MirrorSource;
 
 /// Numbers the paths of a fetch from 0, in the order of their addition. A removed path keeps its index.
 using PathIndex = size_t;
@@ -23,7 +26,8 @@ struct PathOptions {
 
   /// The path is closed before its IP bytes, in both directions, exceed this value.
   std::optional<uint64_t> budget_bytes;
-  bool is_pinned = false;  ///< The path ignores referrals to other routers.
+  bool is_pinned = false;                ///< The path ignores referrals to other routers.
+  std::shared_ptr<MirrorSource> mirror;  ///< If set, the path has no routers.
 };
 
 enum class PathState : uint8_t {

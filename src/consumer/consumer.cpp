@@ -8,6 +8,7 @@
 #include "consumer/generation_selector.hpp"
 #include "consumer/generation_starter.hpp"
 #include "consumer/generation_verifier.hpp"
+#include "consumer/range_handover.hpp"
 #include "consumer/router_strategy.hpp"
 #include "consumer/slice_receiver.hpp"
 
@@ -308,6 +309,11 @@ void Consumer::cancel_generation(const GenerationKey& key) {
     fetch->is_requested = false;
     implementation_->tables_.fetches.remove_fetch_if_unused(*fetch);
   }
+}
+
+std::optional<ContentRange> Consumer::take_range(TakenGenerations selection,
+                                                 const RangeLimit& get_range_end) {
+  return take_content_range(implementation_->tables_.fetches, selection, get_range_end);
 }
 
 void Consumer::cancel_content(const ContentId& content_id) {

@@ -107,6 +107,19 @@ struct UpstreamStatus {
 
 using ScarcityHandler = std::function<GenerationSet()>;
 
+struct ContentRange {
+  std::shared_ptr<const Manifest> content;
+  GenerationRange range;
+};
+
+enum class TakenGenerations : uint8_t {
+  kUnrequested,  ///< Only those without an outstanding Interest.
+  kAny,
+};
+
+/// Returns the highest end of a range that starts at `begin`. It exceeds `begin`.
+using RangeLimit = std::function<GenerationIndex(const Manifest& content, GenerationIndex begin)>;
+
 class Consumer {
  public:
   /// A shorter range gains little from another order, because its first window is requested in order.
@@ -143,6 +156,9 @@ class Consumer {
 
   /// Undoes request_generation().
   void cancel_generation(const GenerationKey& key);
+
+  /// Cancels the next consecutive generations that are requested, and returns them for another source.
+  std::optional<ContentRange> take_range(TakenGenerations selection, const RangeLimit& get_range_end);
 
   /// Cancels all generations and ranges of the content.
   void cancel_content(const ContentId& content_id);

@@ -346,6 +346,12 @@ rankcast_status rankcast_get_downloaded_bytes(const rankcast_fetch* fetch, uint6
   });
 }
 
+rankcast_status rankcast_get_mirror_bytes(const rankcast_fetch* fetch, uint64_t* mirror_bytes) {
+  return catch_errors([&] {
+    *check_pointer(mirror_bytes, "mirror_bytes") = check_pointer(fetch, "fetch")->get_progress().mirror_bytes;
+  });
+}
+
 rankcast_status rankcast_get_release(const rankcast_fetch* fetch, rankcast_release* release) {
   static_assert(sizeof release->name > rankcast::kMaxNameBytes);
   return catch_errors([&] {

@@ -4,6 +4,7 @@
 #include "config/key_files.hpp"
 #include "library/exception.hpp"
 #include "library/local_output.hpp"
+#include "library/path_syntax.hpp"
 #include "update/outputs/estimating_output.hpp"
 #include "update/outputs/output.hpp"
 #include "update/outputs/preload_output.hpp"
@@ -55,6 +56,7 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   constexpr std::array kEmbargoModes{Mode::kPreload, Mode::kResolve, Mode::kInspect, Mode::kEstimate};
   if (std::ranges::count(kEmbargoModes, options.mode) > 0 && !options.waits_for_release)
     resolve.embargo_policy = EmbargoPolicy::kAccept;
+  resolve.saves_any_record = std::ranges::any_of(options.paths, is_mirror_path);
   if (options.state_directory.empty() && options.output_path.empty()) return resolve;
   const std::vector<std::filesystem::path> directories = list_channel_directories(file_system, options);
   resolve.load_channel_records = std::bind_front(load_all_channel_records, std::ref(file_system), directories,
@@ -285,7 +287,8 @@ Progress FetchSession::get_progress() const {
       .download_bytes = transfer.download_bytes,
       .disk_bytes = transfer.disk_bytes,
       .is_confirmed_by_origins = transfer.is_confirmed_by_origins,
-      .downloaded_bytes = transfer.downloaded_bytes};
+      .downloaded_bytes = transfer.downloaded_bytes,
+      .mirror_bytes = transfer.mirror_bytes};
   if (transfer.size_bytes) {
     progress.content_id = to_string(node.get_manifest()->content_id);
     progress.sha256 = format_hex(transfer.content_hash);

@@ -5,6 +5,7 @@
 #include "client/endpoint.hpp"
 #include "library/path_syntax.hpp"
 #include "library/router_cache.hpp"
+#include "mirror/http_mirror.hpp"
 #include "runtime/address_resolution.hpp"
 #include "runtime/platform.hpp"
 
@@ -63,12 +64,17 @@ PathConnector::~PathConnector() {
 
 Result<> PathConnector::add_path(const Path& path) {
   connections_.push_back({.path = path});
-  connections_.back().lookups.resize(path.routers.size());
-  return update_connection(get_current_time(),
-                           node_->add_path({.label = path.label.empty() ? path.routers.front() : path.label,
-                                            .is_backup = path.is_backup,
-                                            .budget_bytes = path.budget_bytes,
-                                            .is_pinned = path.is_pinned}));
+  PathOptions options{.label = path.label.empty() ? path.routers.front() : path.label,
+                      .is_backup = path.is_backup,
+                      .budget_bytes = path.budget_bytes,
+                      .is_pinned = path.is_pinned};
+  if (is_mirror_path(path)) {
+    options.mirror = make_http_mirror(
+        *loop_, {*parse_mirror_url(path.routers.front()), path.interface_name, path.source_address});
+  } else {
+    connections_.back().lookups.resize(path.routers.size());
+  }
+  return update_connection(get_current_time(), node_->add_path(std::move(options)));
 }
 
 void PathConnector::remove_path(PathIndex index) {
@@ -79,6 +85,7 @@ void PathConnector::remove_path(PathIndex index) {
 
 Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
   Connection& connection = connections_[index];
+  if (connection.lookups.empty()) return {};  // A mirror opens its own sockets.
   const std::string& interface_name = connection.path.interface_name;
   const unsigned interface_index =
       interface_name.empty() ? 0 : get_platform().get_interface_index(interface_name);

@@ -5,6 +5,7 @@
 #include "config/units.hpp"
 #include "content/name.hpp"
 #include "library/exception.hpp"
+#include "mirror/http_mirror.hpp"
 #include "runtime/address_resolution.hpp"
 #include "runtime/platform.hpp"
 
@@ -17,7 +18,7 @@ void parse_path_field(std::string_view field, Path& path) {
     return;
   }
   const size_t separator = field.find('=');
-  if (separator == std::string_view::npos) {
+  if (separator == std::string_view::npos || is_mirror_url(field)) {
     path.routers.emplace_back(field);
     return;
   }
@@ -54,6 +55,8 @@ Path parse_path(std::string_view text) {
   return path;
 }
 
+bool is_mirror_path(const Path& path) { return !path.routers.empty() && is_mirror_url(path.routers.front()); }
+
 void validate_path(const Path& path) {
   check_argument(!path.routers.empty() && path.routers.size() <= kMaxRoutersPerPath,
                  "a path needs 1 to {} router addresses, but has {}", kMaxRoutersPerPath,
@@ -63,6 +66,11 @@ void validate_path(const Path& path) {
                  path.interface_name, max_name_bytes);
   std::optional<IpAddress> source;
   if (!path.source_address.empty()) source = unwrap_result(parse_ip_address(path.source_address));
+  if (std::ranges::any_of(path.routers, is_mirror_url)) {
+    check_argument(path.routers.size() == 1, "a mirror needs a path of its own, without other addresses");
+    unwrap_result(parse_mirror_url(path.routers.front()));
+    return;
+  }
   for (const std::string& router : path.routers) {
     const HostAndPort host_and_port = unwrap_result(parse_host_and_port(router));
     check_argument(host_and_port.port != 0, "the router address {} has port 0", router);

@@ -10,4 +10,6 @@ inline constexpr size_t kMaxRoutersPerPath = 16;
 /// Checks everything that does not depend on the network. Throws Exception.
 void validate_path(const Path& path);
 
+bool is_mirror_path(const Path& path);
+
 }  // namespace rankcast::client

@@ -1,7 +1,7 @@
 // What the catalog knows about (name, content ID) pairs.
 #pragma once
 
-#include "content/manifest.hpp"
+#include "content/name_record.hpp"
 #include "content/store_id.hpp"
 
 namespace rankcast {
@@ -25,6 +25,7 @@ struct PublicationInfo {
   Manifest manifest;
   std::vector<HolderInfo> holders;
   std::optional<ChannelInfo> channel;  ///< Set if the row is a channel, and `manifest` its target.
+  std::vector<NameRecord> records;     ///< Only in a listing: that of any channel, and that of `manifest`.
   bool operator==(const PublicationInfo&) const = default;
 };
 

@@ -28,6 +28,9 @@ struct ResolveOptions {
   /// If set, receives each newer record of a channel before its manifest is delivered. An error ends the
   /// operation.
   std::function<Result<>(const NameRecord&)> save_channel_record;
+
+  /// Treats every name like a channel in that respect, because a mirror can replay a name's earlier content.
+  bool saves_any_record = false;
 };
 
 struct Resolution {

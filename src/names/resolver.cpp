@@ -51,7 +51,8 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   awaited_content_id_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
-  is_record_confirmed_ = was_waiting_ = false;
+  is_record_confirmed_ = was_waiting_ = has_mirror_records_ = false;
+  mirror_support_ = MirrorSupport::kNone;
   load_channel_records();
 }
 
@@ -97,6 +98,32 @@ Result<> Resolver::accept_rows(const DirectoryReply& reply) {
   return has_accepted_row ? check_channel_version(reply) : result;
 }
 
+Result<> Resolver::accept_mirror_records(std::span<const NameRecord> records) {
+  has_mirror_records_ = true;
+  ContentReference reference = get_request().reference;
+  Result<> result;
+  for (const NameRecord& record : records) {
+    if (result) result = accept_record(record, reference.name);
+    const uint64_t newest_version = records_.get_records(reference.name).get_sequence_number();
+    if (result && record.sequence_number < newest_version)
+      result = make_error(ErrorCode::kUnavailable,
+                          "the mirror has version {} of {}, but this client has seen version {}",
+                          record.sequence_number, reference.name, newest_version);
+    if (const ChannelPointer* pointer = record.get_channel_pointer()) reference = pointer->target;
+  }
+  const auto manifests = records_.list_manifests();
+  const auto previous_manifest =
+      std::exchange(newest_manifest_, manifests.empty() ? nullptr : manifests.front());
+  has_mirror_change_ |= newest_manifest_ != previous_manifest;
+  if (!result || (newest_manifest_ && records.back().has_content(newest_manifest_->content_id)))
+    return result;
+  return make_error(ErrorCode::kUnavailable, "the mirror has another content than {}", to_string(reference));
+}
+
+void Resolver::set_mirror_support(MirrorSupport support) {
+  has_mirror_change_ |= std::exchange(mirror_support_, support) != support;
+}
+
 bool Resolver::has_outdated_row(std::span<const DirectoryRow> rows) const {
   return std::ranges::any_of(rows, [this](const DirectoryRow& row) {
     return row.record.sequence_number < records_.get_records(row.record.get_name()).get_sequence_number();
@@ -131,13 +158,14 @@ Result<> Resolver::check_channel_version(const DirectoryReply& reply) const {
 }
 
 TimePoint Resolver::report_result(TimePoint now) {
+  has_mirror_change_ = false;
   if (state_result_) save_channel_record();
   if (std::exchange(has_restarted_request_, false)) return now;  // The next poll has the paths again.
   update_outranking_record();
   if (std::exchange(was_waiting_, is_waiting()) || was_waiting_) wait_end_time_ = now;
   if (is_waiting()) repeat_unconfirmed_requests(now);
   const TimePoint answer_deadline = get_answer_deadline();
-  const bool have_paths_answered = now >= answer_deadline;
+  const bool have_paths_answered = now >= answer_deadline || mirror_support_ == MirrorSupport::kFinal;
   const bool is_deliverable =
       newest_manifest_ && !is_contradicted(*newest_manifest_) && !is_waiting() && !is_blocked_by_embargo();
   is_record_confirmed_ = is_deliverable && have_paths_answered && !outranking_record_;
@@ -191,7 +219,7 @@ std::optional<ContentReference> Resolver::find_withdrawn_reference() const {
 void Resolver::save_channel_record() {
   const RecordSet& records = records_.get_records(get_request().reference.name);
   const bool has_been_channel = saved_sequence_number_ > 0 || records.find_channel_pointer() != nullptr;
-  if (!options_.save_channel_record || !has_been_channel ||
+  if (!options_.save_channel_record || !(has_been_channel || options_.saves_any_record) ||
       records.get_sequence_number() <= saved_sequence_number_)
     return;
   saved_sequence_number_ = records.get_sequence_number();
@@ -252,7 +280,9 @@ void Resolver::update_outranking_record() {
 }
 
 bool Resolver::is_contradicted(const Manifest& manifest) const {
-  bool has_contradiction = false;
+  if (mirror_support_ != MirrorSupport::kNone) return false;
+  bool has_contradiction =
+      (has_mirror_records_ || options_.saves_any_record) && !holders_.contains(manifest.content_id);
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply) continue;
     if (path.result && shows_content(*path.reply, manifest)) return false;

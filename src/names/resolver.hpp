@@ -7,6 +7,13 @@
 
 namespace rankcast {
 
+/// What the mirrors of a client say about its newest record.
+enum class MirrorSupport : uint8_t {
+  kNone,
+  kProvisional,  ///< A mirror has it, and that statement has not expired.
+  kFinal,        ///< Moreover, no answer of a path is to be expected.
+};
+
 /// Runs one operation at a time; starting another abandons the last.
 class Resolver final : public DirectoryClient {
  public:
@@ -26,6 +33,11 @@ class Resolver final : public DirectoryClient {
   /// Reads the saved records again, because a concurrent fetch can have installed a newer one. If so, the
   /// delivered manifest is no longer confirmed. Call it before a commit, while the output is locked.
   void load_channel_records();
+
+  /// Takes the record of the name and, after a channel's, that of its target. Fails unless they are the
+  /// newest. A manifest that no path has shown is delivered and confirmed only with set_mirror_support().
+  Result<> accept_mirror_records(std::span<const NameRecord> records);
+  void set_mirror_support(MirrorSupport support);
 
   /// Returns whether the newest record is one that ResolveOptions says to wait past.
   [[nodiscard]] bool is_waiting() const;
@@ -49,7 +61,7 @@ class Resolver final : public DirectoryClient {
   [[nodiscard]] Result<> check_channel_version(const DirectoryReply& reply) const;
   TimePoint report_result(TimePoint now) override;
   [[nodiscard]] bool is_result_settled() const override {
-    return is_record_confirmed_ && !awaited_content_id_;
+    return is_record_confirmed_ && !awaited_content_id_ && !has_mirror_change_;
   }
 
   /// Passes a new record of a channel to ResolveOptions::save_channel_record.
@@ -57,7 +69,8 @@ class Resolver final : public DirectoryClient {
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
   [[nodiscard]] bool is_blocked_by_embargo() const;
 
-  /// Returns whether a path has denied or replaced `manifest`, and no other path still shows its content.
+  /// Returns whether a path has denied or replaced `manifest`, or only an expired mirror has shown it, and no
+  /// other path or mirror still shows its content.
   [[nodiscard]] bool is_contradicted(const Manifest& manifest) const;
 
   void update_outranking_record();
@@ -84,6 +97,9 @@ class Resolver final : public DirectoryClient {
   bool was_waiting_ = false;
   bool has_restarted_request_ = false;
   bool is_record_confirmed_ = false;
+  MirrorSupport mirror_support_ = MirrorSupport::kNone;
+  bool has_mirror_records_ = false;
+  bool has_mirror_change_ = false;  ///< Since the last report_result().
 };
 
 }  // namespace rankcast

@@ -1,1 +1,1 @@
-rankcast_add_library(studio_operations rankcast_config rankcast_packer rankcast_origin_client)
+rankcast_add_library(studio_operations rankcast_config rankcast_mirror rankcast_packer rankcast_origin_client)

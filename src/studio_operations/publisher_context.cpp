@@ -15,9 +15,9 @@ constexpr Duration kListingRetryDelay = 200ms;
 constexpr Duration kMaxRelayDuration = 24h;
 
 /// Sets `is_unconfirmed` if the origin has listed the names without a read quorum.
-Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& options,
-                                                    const std::function<bool()>& should_stop,
-                                                    bool& is_unconfirmed) {
+Result<std::vector<PublicationInfo>> list_origin_publications(const ListingOptions& options,
+                                                              const std::function<bool()>& should_stop,
+                                                              bool& is_unconfirmed) {
   is_unconfirmed = false;
   EventLoop loop;
   add_default_socket(loop);
@@ -30,28 +30,23 @@ Result<std::vector<Manifest>> list_origin_manifests(const ListingOptions& option
   if (is_unconfirmed)
     return make_error(ErrorCode::kUnavailable,
                       "no read quorum of the origins has confirmed the list of names");
-  std::vector<Manifest> manifests;
-  for (const PublicationInfo& publication : **node.get_result()) {
-    if (!publication.channel) manifests.push_back(publication.manifest);
-  }
-  return manifests;
+  return *node.get_result();
 }
 
 /// Repeats an unconfirmed listing for the timeout of `options`, and calls `prepare_repeat` before each
 /// repeat.
-Result<std::vector<Manifest>> list_confirmed_manifests(const ListingOptions& options,
-                                                       const PublisherContext& context,
-                                                       const std::function<bool()>& should_stop,
-                                                       const std::function<void()>& prepare_repeat) {
+Result<std::vector<PublicationInfo>> list_confirmed_publications(
+    const ListingOptions& options, const PublisherContext& context, const std::function<bool()>& should_stop,
+    const std::function<void()>& prepare_repeat) {
   bool is_unconfirmed = false;
-  auto listing = list_origin_manifests(options, should_stop, is_unconfirmed);
+  auto listing = list_origin_publications(options, should_stop, is_unconfirmed);
   const auto end_time = std::chrono::steady_clock::now() + options.timeout;
   while (is_unconfirmed && !should_stop() && std::chrono::steady_clock::now() < end_time) {
     prepare_repeat();
     std::this_thread::sleep_for(kListingRetryDelay);
     ListingOptions repeat_options = options;
     repeat_options.faces = make_face_options(Role::kPublisher, context.identity);
-    listing = list_origin_manifests(repeat_options, should_stop, is_unconfirmed);
+    listing = list_origin_publications(repeat_options, should_stop, is_unconfirmed);
   }
   return listing;
 }
@@ -118,7 +113,8 @@ RecordSet look_up_name(const PublisherContext& context, const std::string& name)
 }
 
 // It asks each origin separately, so that an isolated one cannot supply a page of a confirmed listing.
-std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix) {
+std::vector<PublicationInfo> list_publications(const PublisherContext& context,
+                                               const std::string& name_prefix) {
   context.check_cancellation();
   std::atomic<bool> has_listing = false;
   std::once_flag relay_flag;
@@ -126,14 +122,14 @@ std::vector<Manifest> list_manifests(const PublisherContext& context, const std:
   const auto start_relay = [&] {
     std::call_once(relay_flag, [&] { relay = std::jthread(relay_routing_messages, std::cref(context)); });
   };
-  std::vector<std::future<Result<std::vector<Manifest>>>> calls;
+  std::vector<std::future<Result<std::vector<PublicationInfo>>>> calls;
   for (const OriginEndpoint& endpoint : context.origins) {
     const ListingOptions options{.faces = make_face_options(Role::kPublisher, context.identity),
                                  .endpoints = {endpoint},
                                  .query = name_prefix,
                                  .timeout = context.timeout};
     calls.push_back(std::async(std::launch::async, [&, options] {
-      auto listing = list_confirmed_manifests(
+      auto listing = list_confirmed_publications(
           options, context, [&] { return has_listing || *context.is_cancelled; }, start_relay);
       if (listing) has_listing = true;
       return listing;
@@ -146,6 +142,14 @@ std::vector<Manifest> list_manifests(const PublisherContext& context, const std:
     error = listing.error();
   }
   throw CommandError(error);
+}
+
+std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix) {
+  std::vector<Manifest> manifests;
+  for (const PublicationInfo& publication : list_publications(context, name_prefix)) {
+    if (!publication.channel) manifests.push_back(publication.manifest);
+  }
+  return manifests;
 }
 
 void add_default_socket(EventLoop& loop) { loop.add_socket(get_or_throw(UdpSocket::open({}))); }

@@ -8,6 +8,7 @@
 #include "base/progress_sample.hpp"
 #include "config/command_error.hpp"
 #include "io/event_loop.hpp"
+#include "names/publication.hpp"
 #include "origin_client/name_changes.hpp"
 #include "origin_client/origin_sessions.hpp"
 
@@ -108,6 +109,10 @@ RecordSet read_name(const PublisherContext& context, const std::string& name);
 RecordSet look_up_name(const PublisherContext& context, const std::string& name);
 
 /// Lists as a publisher, so the result includes aliases, names under embargo and those of untrusted keys.
+std::vector<PublicationInfo> list_publications(const PublisherContext& context,
+                                               const std::string& name_prefix);
+
+/// The same without the channels.
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix);
 
 /// Adds socket 0, on an ephemeral port.

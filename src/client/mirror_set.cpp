@@ -1,0 +1,183 @@
+#include "client/mirror_set.hpp"
+
+#include <climits>
+#include <cmath>
+#include <utility>
+
+namespace rankcast {
+namespace {
+
+/// Covers the handshake of a path's first router, of an alternate router, and over TCP.
+constexpr Duration kSilentRouterTimeout = 1s;
+
+/// A router that responds may have to wait for its upstream.
+constexpr Duration kRespondingRouterTimeout = kEndpointDeliveryTimeout;
+
+/// Under a rate limit, a request has the bytes of this time, but at least one generation.
+constexpr Duration kPacedRequestDuration = 250ms;
+
+}  // namespace
+
+MirrorSet::MirrorSet(ClientConnection& connection, const FetchOptions& options, MirrorListener& listener)
+    : paths_(&connection.get_paths()),
+      consumer_(&connection.get_consumer()),
+      resolver_(&connection.get_resolver()),
+      listener_(&listener),
+      trust_store_(options.trust_store),
+      query_(make_query(options.name.substr(0, options.name.find('@')))),
+      router_progress_time_(consumer_->get_last_progress_time()) {}
+
+MirrorRecordQuery MirrorSet::make_query(const std::string& name) const {
+  return {name, std::nullopt, trust_store_};
+}
+
+void MirrorSet::add_new_mirrors() {
+  for (; known_path_count_ < paths_->get_path_count(); ++known_path_count_) {
+    if (paths_->get_options(known_path_count_).mirror)
+      mirrors_.emplace_back(*paths_, known_path_count_, *consumer_, *listener_);
+  }
+}
+
+TimePoint MirrorSet::poll(TimePoint now, bool needs_routers) {
+  add_new_mirrors();
+  if (mirrors_.empty()) return kNoDeadline;
+  if (paths_->is_paused()) {
+    end_requests(now);
+    poll_time_.reset();
+    return kNoDeadline;
+  }
+  update_router_state(now, needs_routers);
+  for (MirrorPath& mirror : mirrors_) {
+    const bool is_usable = mirror.update_state(now);
+    if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now, query_);
+    if (is_usable && (replaces_routers_ || is_wait_too_long(now, mirror))) {
+      start_requests(now, mirror);
+    } else {
+      mirror.return_requests();
+    }
+  }
+  update_resolver(now);
+  return now < pacing_time_ ? std::min(pacing_time_, now + kPathUpdateInterval) : now + kPathUpdateInterval;
+}
+
+void MirrorSet::update_router_state(TimePoint now, bool needs_routers) {
+  if (!listening_start_time_) listening_start_time_ = now;
+  const std::optional<TimePoint> previous_time = std::exchange(poll_time_, now);
+  if (is_waiting_for_turn_) total_wait_ += now - previous_time.value_or(now);
+  is_waiting_for_turn_ = paths_->is_waiting_for_turn();
+  const TimePoint progress_time = consumer_->get_last_progress_time();
+  // Only the routers end a replacement, so that each step of an update does not wait for them again.
+  if (std::exchange(router_progress_time_, progress_time) != progress_time || is_waiting_for_turn_ ||
+      !previous_time || (!needs_routers && !replaces_routers_))
+    stall_start_time_ = now;
+  const Duration timeout = resolver_->has_responsive_path() ? kRespondingRouterTimeout : kSilentRouterTimeout;
+  const bool is_stalled =
+      now >= stall_start_time_ + timeout || (replaces_routers_ && stall_start_time_ < now);
+  replaces_routers_ = is_stalled || !paths_->has_router_path();
+}
+
+bool MirrorSet::is_wait_too_long(TimePoint now, const MirrorPath& mirror) const {
+  // TCP does not yield to other traffic, so a background fetch prefers to wait.
+  if (!is_waiting_for_turn_ || !mirror.get_answer() || !mirror.get_answer()->max_wait ||
+      paths_->get_options(mirror.get_index()).is_backup || paths_->is_background())
+    return false;
+  // A wait that has become shorter because of the mirror must not abort its requests.
+  const Duration remaining_wait = std::max(paths_->get_service().start_time, now) - now;
+  return mirror.has_requests() || total_wait_ + remaining_wait > *mirror.get_answer()->max_wait;
+}
+
+void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror) {
+  // The consumer keeps a part of the window, whose requests show when the routers deliver again.
+  auto max_count =
+      static_cast<double>(consumer_->get_max_active_generations()) / (kMirrorConnectionCount + 1);
+  const double bytes_per_second =
+      paths_->get_rate_limit().value_or(INFINITY) / CHAR_BIT / kMirrorTrafficFactor;
+  max_count = std::min(max_count, bytes_per_second * to_seconds(kPacedRequestDuration) / kGenerationBytes);
+  while (now >= pacing_time_) {
+    // A router that responds keeps its requests for as long as the mirror has other work.
+    const TakenGenerations selection = resolver_->has_responsive_path() && mirror.has_requests()
+                                           ? TakenGenerations::kUnrequested
+                                           : TakenGenerations::kAny;
+    const size_t size_bytes =
+        mirror.start_request(now, static_cast<GenerationIndex>(std::max(max_count, 1.0)), selection);
+    if (size_bytes == 0) return;
+    pacing_time_ = now + from_seconds(static_cast<double>(size_bytes) / bytes_per_second);
+  }
+}
+
+void MirrorSet::update_resolver(TimePoint now) {
+  MirrorSupport support = MirrorSupport::kNone;
+  // A router that reaches the origins knows better than any mirror.
+  if (!resolver_->has_current_path()) {
+    for (MirrorPath& mirror : mirrors_) {
+      if (!mirror.get_answer()) continue;
+      if (const Result<> result = resolver_->accept_mirror_records(mirror.get_answer()->records)) {
+        support = MirrorSupport::kProvisional;
+      } else {
+        mirror.reject_record(now, result.error());
+      }
+    }
+  }
+  const bool have_all_answered =
+      now >= *listening_start_time_ + kPathConnectionTimeout ||
+      (!paths_->has_router_path() && std::ranges::all_of(mirrors_, &MirrorPath::has_answered));
+  if (support != MirrorSupport::kNone && have_all_answered && !resolver_->has_responsive_path())
+    support = MirrorSupport::kFinal;
+  resolver_->set_mirror_support(support);
+}
+
+void MirrorSet::end_requests(TimePoint now) {
+  for (MirrorPath& mirror : mirrors_) {
+    mirror.update_state(now);
+    mirror.return_requests();
+  }
+  discard_records();
+}
+
+void MirrorSet::cancel_content(const ContentId& content_id) {
+  for (MirrorPath& mirror : mirrors_) mirror.cancel_content(content_id);
+}
+
+void MirrorSet::discard_records() {
+  for (MirrorPath& mirror : mirrors_) mirror.discard_record();
+  listening_start_time_.reset();
+  resolver_->set_mirror_support(MirrorSupport::kNone);
+}
+
+void MirrorSet::look_up_name(const std::string& name, NameLookup::RecordHandler handler) {
+  continue_lookup(find_usable_mirror(0), name, std::move(handler));
+}
+
+void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
+                                NameLookup::RecordHandler handler) {
+  const auto handle_answer = [=, this](TimePoint now, const Result<MirrorAnswer>& answer) {
+    if (answer && trust_store_->verify_record(answer->records.front(), RecordStage::kCommitted)) {
+      handler(now, std::make_shared<const NameRecord>(answer->records.front()));
+    } else if (const size_t next_index = find_usable_mirror(mirror_index + 1); next_index < mirrors_.size()) {
+      continue_lookup(next_index, name, handler);
+    } else {
+      handler(now, nullptr);
+    }
+  };
+  lookup_request_ = mirrors_[mirror_index].get_source().request_record(make_query(name), handle_answer);
+}
+
+size_t MirrorSet::find_usable_mirror(size_t first_index) const {
+  while (first_index < mirrors_.size() &&
+         !(mirrors_[first_index].get_answer() && paths_->is_path_enabled(mirrors_[first_index].get_index())))
+    ++first_index;
+  return first_index;
+}
+
+TimePoint MirrorSet::get_progress_time() const {
+  TimePoint time = TimePoint::min();
+  for (const MirrorPath& mirror : mirrors_) time = std::max(time, mirror.get_progress_time());
+  return time;
+}
+
+const MirrorPath* MirrorSet::find_mirror(PathIndex index) const {
+  const auto mirror = std::ranges::find(mirrors_, index, &MirrorPath::get_index);
+  return mirror != mirrors_.end() ? &*mirror : nullptr;
+}
+
+}  // namespace rankcast

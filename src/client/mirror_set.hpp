@@ -1,0 +1,75 @@
+// Decides when the mirrors of one fetch supply its record and its generations. See docs/mirrors.md.
+#pragma once
+
+#include "client/client_connection.hpp"
+#include "client/mirror_path.hpp"
+
+namespace rankcast {
+
+class MirrorSet {
+ public:
+  /// `connection` and `listener` outlive the set.
+  MirrorSet(ClientConnection& connection, const FetchOptions& options, MirrorListener& listener);
+
+  /// `needs_routers` tells whether the fetch expects a record or Data. Call it after PathSet::poll(), and
+  /// before Resolver::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now, bool needs_routers);
+
+  /// Ends all traffic.
+  void end_requests(TimePoint now);
+  void cancel_content(const ContentId& content_id);
+
+  /// Makes the mirrors answer again, after a time in which the fetch has not listened.
+  void discard_records();
+
+  /// Returns whether the routers have stopped delivering, and a mirror may do so.
+  [[nodiscard]] bool replaces_routers() const { return replaces_routers_; }
+
+  [[nodiscard]] bool can_look_up_name() const {
+    return replaces_routers_ && find_usable_mirror(0) < mirrors_.size();
+  }
+
+  /// Like NameLookup. It asks one mirror after the other, and requires can_look_up_name().
+  void look_up_name(const std::string& name, NameLookup::RecordHandler handler);
+  void cancel_lookup() { lookup_request_.reset(); }
+
+  [[nodiscard]] TimePoint get_progress_time() const;
+
+  /// Returns nullptr if the path has routers.
+  [[nodiscard]] const MirrorPath* find_mirror(PathIndex index) const;
+
+ private:
+  void add_new_mirrors();
+  void update_router_state(TimePoint now, bool needs_routers);
+  void update_resolver(TimePoint now);
+
+  /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.
+  [[nodiscard]] bool is_wait_too_long(TimePoint now, const MirrorPath& mirror) const;
+  void start_requests(TimePoint now, MirrorPath& mirror);
+  void continue_lookup(size_t mirror_index, const std::string& name, NameLookup::RecordHandler handler);
+
+  /// Returns the index of the first mirror that has the record of the fetch, or the number of mirrors.
+  [[nodiscard]] size_t find_usable_mirror(size_t first_index) const;
+  [[nodiscard]] MirrorRecordQuery make_query(const std::string& name) const;
+
+  PathSet* paths_;
+  Consumer* consumer_;
+  Resolver* resolver_;
+  MirrorListener* listener_;
+  std::shared_ptr<const TrustStore> trust_store_;
+  MirrorRecordQuery query_;
+  std::deque<MirrorPath> mirrors_;
+  size_t known_path_count_ = 0;
+  MirrorRequest lookup_request_;
+
+  std::optional<TimePoint> poll_time_;
+  std::optional<TimePoint> listening_start_time_;  ///< Of the fetch, or after discard_records().
+  TimePoint router_progress_time_;                 ///< Consumer::get_last_progress_time() at the last poll.
+  TimePoint stall_start_time_;
+  bool replaces_routers_ = false;
+  bool is_waiting_for_turn_ = false;
+  Duration total_wait_{};  ///< For turns at full ports.
+  TimePoint pacing_time_;  ///< Under a rate limit, no request starts before it.
+};
+
+}  // namespace rankcast

@@ -1,0 +1,64 @@
+// A mirror, as a fetch sees it. src/mirror implements it with HTTP.
+#pragma once
+
+#include <functional>
+
+#include "base/time.hpp"
+#include "content/trust_store.hpp"
+
+namespace rankcast {
+
+class Generation;
+
+/// Each has one request at a time, so the others fill the link during its round trip.
+inline constexpr size_t kMirrorConnectionCount = 4;
+
+struct MirrorRecordQuery {
+  std::string name;
+  std::optional<ReleaseKey> name_key;  ///< Set for a restricted name.
+  std::shared_ptr<const TrustStore> trust_store;
+};
+
+/// What a publisher of the trusted network has signed for a mirror.
+struct MirrorAnswer {
+  std::vector<NameRecord> records;  ///< The last is a manifest. Their own signatures are not checked.
+  TimePoint expiry_time;
+  std::optional<Duration> max_wait;
+  std::optional<Digest> content_secret;
+};
+
+struct MirrorRangeQuery {
+  std::shared_ptr<const Manifest> content;
+  GenerationRange range;
+  std::optional<Digest> content_secret;
+};
+
+/// Its destruction cancels the request, after which no handler runs. It must not outlive its source.
+using MirrorRequest = std::unique_ptr<void, std::function<void(void*)>>;
+
+/// The handlers run on the node's thread, and never inside the call that has passed them. An error is
+/// kNotFound for a missing file, kUntrusted for a wrong one, and otherwise kUnavailable.
+class MirrorSource {
+ public:
+  using RecordHandler = std::function<void(TimePoint, Result<MirrorAnswer>)>;
+  using GenerationHandler = std::function<void(TimePoint, std::shared_ptr<const Generation>)>;
+  using EndHandler = std::function<void(TimePoint, Result<>)>;
+
+  virtual ~MirrorSource() = default;
+
+  virtual MirrorRequest request_record(const MirrorRecordQuery& query, RecordHandler handler) = 0;
+
+  /// Returns the end of the longest range from `begin` that one request can have.
+  [[nodiscard]] virtual GenerationIndex get_range_end(const Manifest& content,
+                                                      GenerationIndex begin) const = 0;
+
+  /// Delivers verified generations in ascending order, all of them unless `handle_end` gets an error.
+  virtual MirrorRequest request_range(size_t connection_index, const MirrorRangeQuery& query,
+                                      GenerationHandler handle_generation, EndHandler handle_end) = 0;
+
+  /// The totals of all requests, without TLS and TCP.
+  [[nodiscard]] virtual uint64_t get_received_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t get_sent_bytes() const = 0;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,212 @@
+#include "mirror/content_export.hpp"
+
+#include <map>
+
+#include "base/message_fields.hpp"
+#include "base/task_scope.hpp"
+#include "base/whole_files.hpp"
+#include "coding/generation.hpp"
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kHoleStateFileName = "holes";
+
+/// Each occupies 32 MiB until it is on disk.
+constexpr size_t kMaxPendingObjectCount = 4;
+
+using ObjectGenerations = std::map<GenerationIndex, std::shared_ptr<const Generation>>;
+
+Bytes encode_object(const MirrorContentFiles& files, const ObjectGenerations& generations) {
+  Bytes bytes(files.get_end_offset(files.get_object_range(generations.begin()->first).end - 1));
+  for (const auto& [index, generation] : generations) {
+    const Bytes frame = files.get_key() ? encrypt_frame(*files.get_key(), generation->get_bytes()) : Bytes();
+    std::ranges::copy(files.get_key() ? ByteSpan(frame) : generation->get_bytes(),
+                      &bytes[files.get_start_offset(index)]);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+class ContentExport::Output final : public FetchOutput {
+ public:
+  Output(const ContentExport& owner, Executor& executor) : owner_(&owner), tasks_(executor) {}
+
+  void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
+                     FetchOutputListener& listener) override {
+    listener_ = &listener;
+    tasks_.discard_completions();
+    partial_objects_.clear();
+    pending_count_ = 0;
+    missing_count_ = owner_->missing_objects_.size();
+    for (const GenerationRange& object : owner_->missing_objects_) {
+      const GenerationSet published = owner_->list_published(object);
+      for (const auto& [begin, end] : published.get_ranges())
+        listener.request_content_range(owner_->content_, begin, end);
+    }
+    if (missing_count_ == 0) listener.handle_output_verified(now);
+  }
+
+  void handle_generation(TimePoint /*now*/, const GenerationKey& key,
+                         std::shared_ptr<const Generation> generation) override {
+    const GenerationRange object = owner_->files_.get_object_range(key.index);
+    ObjectGenerations& generations = partial_objects_[object.begin];
+    generations[key.index] = std::move(generation);
+    if (generations.size() < owner_->list_published(object).list_indexes(object).size()) return;
+    ++pending_count_;
+    tasks_.submit_task(
+        object.begin / kGenerationsPerObject % kMaxPendingObjectCount,
+        [owner = owner_, object, complete = std::move(partial_objects_.extract(object.begin).mapped())] {
+          return replace_whole_file(*owner->file_system_,
+                                    owner->root_ / owner->files_.get_object_path(object.begin),
+                                    encode_object(owner->files_, complete));
+        },
+        std::bind_front(&Output::handle_written_object, this));
+  }
+
+  void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
+  [[nodiscard]] bool is_backlogged() const override { return pending_count_ >= kMaxPendingObjectCount; }
+  [[nodiscard]] bool has_pending_work() const override { return pending_count_ > 0; }
+
+ private:
+  void handle_written_object(TimePoint now, const Result<>& result) {
+    --pending_count_;
+    listener_->handle_output_progress(now, 0);
+    if (!result) {
+      tasks_.discard_completions();
+      pending_count_ = 0;
+      listener_->handle_output_result(now, result);
+    } else if (--missing_count_ == 0) {
+      listener_->handle_output_verified(now);
+    }
+  }
+
+  const ContentExport* owner_;
+  TaskScope tasks_;
+  FetchOutputListener* listener_ = nullptr;
+  std::map<GenerationIndex, ObjectGenerations> partial_objects_;
+  size_t pending_count_ = 0;
+  size_t missing_count_ = 0;
+};
+
+ContentExport::ContentExport(FileSystem& file_system, std::filesystem::path root, const Manifest& content,
+                             const std::optional<Digest>& content_secret)
+    : file_system_(&file_system),
+      root_(std::move(root)),
+      content_(std::make_shared<const Manifest>(content)),
+      files_(content, content_secret) {}
+
+GenerationSet ContentExport::get_all_data() const {
+  return {{0, files_.get_layout().get_data_generation_count()}};
+}
+
+GenerationSet ContentExport::list_published(GenerationRange object) const {
+  const GenerationSet generations{object};
+  return files_.get_layout().is_hash_page(object.begin) ? generations : generations.intersect_set(published_);
+}
+
+std::filesystem::path ContentExport::get_state_path() const {
+  return root_ / files_.get_directory() / kHoleStateFileName;
+}
+
+Result<ContentExport::HoleState> ContentExport::load_state() const {
+  return read_whole_file(*file_system_, get_state_path()).map([&](const Bytes& bytes) {
+    if (bytes.empty()) return HoleState{};
+    ByteReader reader(bytes);
+    const HoleState state{read_generation_set(reader, files_.get_layout().get_data_generation_count()),
+                          read_flag(reader)};
+    return reader.accept_if_complete(state).value_or(HoleState{get_all_data(), false});
+  });
+}
+
+Result<> ContentExport::store_state(const HoleState& state) {
+  if (std::exchange(state_, state) == state) return {};
+  if (state == HoleState{}) return file_system_->remove_file(get_state_path());
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_generation_set(writer, state.holes);
+  write_flag(writer, state.are_erased);
+  return replace_whole_file(*file_system_, get_state_path(), bytes);
+}
+
+Result<bool> ContentExport::prepare_object(GenerationRange object, const HoleState& old_state) {
+  const std::filesystem::path path = root_ / files_.get_object_path(object.begin);
+  const GenerationSet published = list_published(object);
+  const auto status = file_system_->get_status(path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!*status) return false;
+  GenerationSet withdrawn = GenerationSet{object}.subtract_set(published);
+  if (old_state.are_erased) withdrawn = withdrawn.subtract_set(old_state.holes);
+  // An erasure in place leaves the other generations readable at all times.
+  for (const auto& [begin, end] : withdrawn.get_ranges()) {
+    const auto file = file_system_->open_file(path, OpenMode::kReadWrite);
+    RANKCAST_RETURN_IF_ERROR(file);
+    const size_t offset = files_.get_start_offset(begin);
+    RANKCAST_RETURN_IF_ERROR((*file)->erase_range(offset, files_.get_end_offset(end - 1) - offset));
+    RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
+  }
+  return (*status)->size_bytes == files_.get_end_offset(object.end - 1) &&
+         published.intersect_set(old_state.holes).is_empty();
+}
+
+Result<> ContentExport::prepare_directory() {
+  const std::filesystem::path directory = root_ / files_.get_directory();
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
+  const Result<HoleState> old_state = load_state();
+  RANKCAST_RETURN_IF_ERROR(old_state);
+  state_ = *old_state;
+  HoleState state{get_all_data().subtract_set(published_)};
+  if (state != *old_state) {
+    state.holes.add_ranges(old_state->holes.get_ranges());
+    RANKCAST_RETURN_IF_ERROR(store_state({state.holes, false}));
+  }
+  std::set<std::string> expected_names{std::string(kHoleStateFileName)};
+  std::vector<GenerationRange> missing_objects;
+  for (GenerationRange object; object.end < files_.get_layout().get_generation_count();) {
+    object = files_.get_object_range(object.end);
+    if (list_published(object).is_empty()) continue;
+    expected_names.insert(std::to_string(object.begin));
+    const Result<bool> is_object_complete = prepare_object(object, *old_state);
+    RANKCAST_RETURN_IF_ERROR(is_object_complete);
+    if (!*is_object_complete) missing_objects.push_back(object);
+  }
+  RANKCAST_RETURN_IF_ERROR(remove_other_entries(*file_system_, directory, expected_names));
+  missing_objects_ = std::move(missing_objects);
+  return is_complete() ? finish_export() : Result<>();
+}
+
+uint64_t ContentExport::count_missing_bytes() const {
+  GenerationSet missing;
+  missing.add_ranges(missing_objects_);
+  return missing.intersect_set(published_).count_bytes(content_->size_bytes);
+}
+
+std::shared_ptr<FetchOutput> ContentExport::make_output(Executor& executor) const {
+  return std::make_shared<Output>(*this, executor);
+}
+
+Result<> ContentExport::finish_export() {
+  missing_objects_.clear();
+  return store_state({get_all_data().subtract_set(published_)});
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): a mirror has two levels of directories.
+Result<size_t> remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
+                                    const std::set<std::string>& kept_names) {
+  const auto names = file_system.list_directory(directory);
+  RANKCAST_RETURN_IF_ERROR(names);
+  size_t removed_count = 0;
+  for (const std::string& name : *names) {
+    if (kept_names.contains(name)) continue;
+    const auto status = file_system.get_link_status(directory / name);
+    if (status && *status && (*status)->is_directory)
+      RANKCAST_RETURN_IF_ERROR(remove_other_entries(file_system, directory / name, {}));
+    RANKCAST_RETURN_IF_ERROR(file_system.remove_file(directory / name));
+    ++removed_count;
+  }
+  if (removed_count > 0) RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return removed_count;
+}
+
+}  // namespace rankcast

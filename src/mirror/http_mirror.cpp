@@ -1,0 +1,218 @@
+#include "mirror/http_mirror.hpp"
+
+#include <deque>
+
+#include "coding/generation.hpp"
+#include "mirror/mirror_format.hpp"
+#include "runtime/platform.hpp"
+#include "runtime/thread_pool_executor.hpp"
+
+namespace rankcast {
+namespace {
+
+/// Records have their own connection, after those of the generations.
+constexpr size_t kRecordConnectionIndex = kMirrorConnectionCount;
+
+/// The hash pages of 16 GB, in 2 MiB.
+constexpr size_t kMaxCachedPageCount = 256;
+
+using GenerationPointer = std::shared_ptr<const Generation>;
+
+/// The verified hash pages of all connections.
+class PageCache {
+ public:
+  GenerationPointer find_page(const GenerationKey& key) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = std::ranges::find(pages_, key, &Entry::first);
+    return entry != pages_.end() ? entry->second : nullptr;
+  }
+
+  void add_page(const GenerationKey& key, GenerationPointer page) {
+    const std::scoped_lock lock(mutex_);
+    pages_.emplace_front(key, std::move(page));
+    if (pages_.size() > kMaxCachedPageCount) pages_.pop_back();
+  }
+
+ private:
+  using Entry = std::pair<GenerationKey, GenerationPointer>;
+
+  std::mutex mutex_;
+  std::deque<Entry> pages_;
+};
+
+/// Reads verified generations of one content. It blocks.
+struct ContentDownloader {
+  using Handler = std::function<void(GenerationPointer)>;
+
+  const Manifest* content;
+  MirrorContentFiles files;
+  HttpConnection* connection;
+  PageCache* pages;
+  const std::atomic<bool>* is_cancelled;
+
+  /// Returns the hashes of `range`, which is part of one object and so of one hash page.
+  // NOLINTNEXTLINE(misc-no-recursion): a hash tree has at most 5 levels.
+  [[nodiscard]] Result<Bytes> load_hashes(GenerationRange range) const {
+    const std::optional<HashLocation> location = files.get_layout().get_hash_location(range.begin);
+    if (!location) return Bytes(content->tree_root.begin(), content->tree_root.end());
+    const GenerationKey key{content->content_id, location->page_index};
+    GenerationPointer page = pages->find_page(key);
+    if (!page) {
+      RANKCAST_RETURN_IF_ERROR(download_range(
+          {key.index, key.index + 1}, [&](GenerationPointer generation) { page = std::move(generation); }));
+      pages->add_page(key, page);
+    }
+    const ByteSpan hashes = page->get_bytes().subspan(location->slot_index * kDigestBytes);
+    return Bytes(hashes.begin(), hashes.end());
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): see load_hashes().
+  [[nodiscard]] Result<> download_range(GenerationRange range, const Handler& handler) const {
+    const Result<Bytes> hashes = load_hashes(range);
+    RANKCAST_RETURN_IF_ERROR(hashes);
+    ByteReader hash_reader(*hashes);
+    GenerationIndex index = range.begin;
+    Bytes stored_bytes;
+    const auto handle_bytes = [&](ByteSpan bytes) -> Result<> {
+      while (!bytes.empty()) {
+        const size_t size_bytes = files.get_end_offset(index) - files.get_start_offset(index);
+        const ByteSpan part = bytes.first(std::min(bytes.size(), size_bytes - stored_bytes.size()));
+        stored_bytes.insert(stored_bytes.end(), part.begin(), part.end());
+        bytes = bytes.subspan(part.size());
+        if (stored_bytes.size() < size_bytes) break;
+        if (files.get_key()) stored_bytes = decrypt_frame(*files.get_key(), stored_bytes).value_or(Bytes());
+        if (compute_sha256(stored_bytes) != hash_reader.read_array<kDigestBytes>())
+          return make_error(ErrorCode::kUntrusted, "generation {} does not match its signed hash", index);
+        handler(Generation::copy_from(stored_bytes));
+        ++index;
+        stored_bytes.clear();
+      }
+      return {};
+    };
+    const std::string path = files.get_object_path(range.begin);
+    Result<> result = connection->run_request({.path = path,
+                                               .start_offset = files.get_start_offset(range.begin),
+                                               .end_offset = files.get_end_offset(range.end - 1),
+                                               .handle_bytes = handle_bytes},
+                                              *is_cancelled);
+    if (!result) result.error().message += fmt::format(" ({})", path);
+    return result;
+  }
+};
+
+class HttpMirror final : public MirrorSource {
+ public:
+  HttpMirror(NodeLoop& loop, HttpOptions options) : loop_(&loop), options_(std::move(options)) {
+    while (connections_.size() <= kRecordConnectionIndex) connections_.emplace_back(options_, traffic_);
+  }
+
+  MirrorRequest request_record(const MirrorRecordQuery& query, RecordHandler handler) override {
+    const auto answer = std::make_shared<Result<MirrorAnswer>>();
+    return submit_request(
+        kRecordConnectionIndex,
+        [this, query, answer](const CancellationFlag& is_cancelled) {
+          *answer = download_record(query, *is_cancelled);
+        },
+        [answer, handler = std::move(handler)](TimePoint now) { handler(now, std::move(*answer)); });
+  }
+
+  [[nodiscard]] GenerationIndex get_range_end(const Manifest& content, GenerationIndex begin) const override {
+    return MirrorContentFiles(content, std::nullopt).get_object_range(begin).end;
+  }
+
+  MirrorRequest request_range(size_t connection_index, const MirrorRangeQuery& query,
+                              GenerationHandler handle_generation, EndHandler handle_end) override {
+    const auto result = std::make_shared<Result<>>();
+    const auto download_range = [=, this](const CancellationFlag& is_cancelled) {
+      const ContentDownloader downloader{query.content.get(),
+                                         {*query.content, query.content_secret},
+                                         &connections_[connection_index],
+                                         &pages_,
+                                         is_cancelled.get()};
+      *result = downloader.download_range(query.range, [&](GenerationPointer generation) {
+        loop_->post_task([=, generation = std::move(generation)](TimePoint now) {
+          if (!*is_cancelled) handle_generation(now, generation);
+        });
+      });
+    };
+    return submit_request(
+        connection_index, download_range,
+        [result, handle_end = std::move(handle_end)](TimePoint now) { handle_end(now, *result); });
+  }
+
+  [[nodiscard]] uint64_t get_received_bytes() const override { return traffic_.received_bytes; }
+  [[nodiscard]] uint64_t get_sent_bytes() const override { return traffic_.sent_bytes; }
+
+ private:
+  using CancellationFlag = std::shared_ptr<std::atomic<bool>>;
+
+  MirrorRequest submit_request(size_t connection_index, std::function<void(const CancellationFlag&)> work,
+                               NodeLoop::Task completion) {
+    if (!executor_) executor_.emplace(*loop_, connections_.size());
+    const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+    MirrorRequest request(is_cancelled.get(), [is_cancelled](void* /*flag*/) { *is_cancelled = true; });
+    executor_->submit_task(
+        connection_index, [is_cancelled, work = std::move(work)] { work(is_cancelled); },
+        [is_cancelled, completion = std::move(completion)](TimePoint now) {
+          if (!*is_cancelled) completion(now);
+        });
+    return request;
+  }
+
+  Result<MirrorAnswer> download_record(const MirrorRecordQuery& query,
+                                       const std::atomic<bool>& is_cancelled) {
+    const MirrorRecordFile file{query.name, query.name_key};
+    Bytes bytes;
+    const auto append_bytes = [&](ByteSpan part) {
+      bytes.insert(bytes.end(), part.begin(), part.end());
+      return Result<>();
+    };
+    const Result<> result = connections_[kRecordConnectionIndex].run_request(
+        {file.get_path(), 0, kMaxMirrorRecordBytes, /*is_range=*/false, append_bytes}, is_cancelled);
+    if (!result && result.error().code == ErrorCode::kNotFound)
+      return make_error(ErrorCode::kNotFound, "the mirror has no record of {} ({})", query.name,
+                        result.error().message);
+    RANKCAST_RETURN_IF_ERROR(result);
+    const uint64_t timestamp = get_unix_timestamp();
+    return file.open_record(bytes, *query.trust_store, timestamp).map([&](MirrorRecord record) {
+      const std::chrono::microseconds lifetime(
+          std::min<uint64_t>(record.expiry_time - timestamp, kMaxMirrorDuration / 1us));
+      return MirrorAnswer{std::move(record.records), get_current_time() + lifetime, record.max_wait,
+                          record.content_secret};
+    });
+  }
+
+  NodeLoop* loop_;
+  HttpOptions options_;
+  HttpTraffic traffic_;
+  PageCache pages_;
+  std::vector<HttpConnection> connections_;
+  std::optional<ThreadPoolExecutor> executor_;  ///< Its threads end before the other members.
+};
+
+}  // namespace
+
+bool is_mirror_url(std::string_view address) {
+  const std::string scheme = to_lowercase(address.substr(0, address.find("://")));
+  return scheme.size() < address.size() && (scheme == "https" || scheme == "http");
+}
+
+Result<std::string> parse_mirror_url(std::string_view url) {
+  const std::string_view location = url.substr(url.find("://") + 3);
+  // Messages and reports show the URL, so this one does not quote a password.
+  if (location.substr(0, location.find('/')).find('@') != std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "the URL of a mirror cannot have a user name or password");
+  const auto is_forbidden = [](char character) {
+    return static_cast<uint8_t>(character) <= ' ' || character == '?' || character == '#';
+  };
+  if (location.empty() || location.starts_with('/') || std::ranges::any_of(location, is_forbidden))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the URL of a mirror must be https://HOST[:PORT][/PREFIX], without spaces, '?' or '#'");
+  return std::string(url.substr(0, url.find_last_not_of('/') + 1));
+}
+
+std::shared_ptr<MirrorSource> make_http_mirror(NodeLoop& loop, HttpOptions options) {
+  return std::make_shared<HttpMirror>(loop, std::move(options));
+}
+
+}  // namespace rankcast

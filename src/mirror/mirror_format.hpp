@@ -1,0 +1,85 @@
+// The files of a static mirror. See docs/mirrors.md.
+#pragma once
+
+#include "base/time.hpp"
+#include "content/trust_store.hpp"
+#include "identity/certified_signature.hpp"
+
+namespace rankcast {
+
+inline constexpr std::string_view kMirrorRecordDirectory = "names";
+inline constexpr std::string_view kMirrorContentDirectory = "content";
+inline constexpr size_t kMaxMirrorRecordBytes = 8192;
+
+/// 16 MiB is below the object size limits of CDNs, and bounds the cost of a server that ignores ranges.
+inline constexpr GenerationIndex kGenerationsPerObject = 64;
+
+/// Bounds both the lifetime of a record and its `max_wait`.
+inline constexpr Duration kMaxMirrorDuration = std::chrono::days(366);
+
+/// States that `records` were current a short time before `expiry_time`.
+struct MirrorRecord {
+  std::vector<NameRecord> records;  ///< That of the name and, after a channel's, that of its target.
+  uint64_t expiry_time = 0;         ///< Microseconds since the Unix epoch.
+  std::optional<std::chrono::milliseconds> max_wait;  ///< A longer wait for a router's port uses the mirror.
+  std::optional<Digest> content_secret;               ///< Set if the contents are encrypted.
+  bool operator==(const MirrorRecord&) const = default;
+};
+
+struct SignedMirrorRecord {
+  MirrorRecord record;
+  CertifiedSignature signature;
+  bool operator==(const SignedMirrorRecord&) const = default;
+};
+
+Bytes encode_mirror_record(const SignedMirrorRecord& signed_record);
+
+/// Checks no signature.
+std::optional<SignedMirrorRecord> parse_mirror_record(ByteSpan bytes);
+
+/// The file with the record of one name.
+struct MirrorRecordFile {
+  std::string name;
+  std::optional<ReleaseKey> name_key;  ///< Set for a restricted name.
+
+  /// Is relative to the root of the mirror.
+  [[nodiscard]] std::string get_path() const;
+  [[nodiscard]] Bytes seal_record(const MirrorRecord& record, const Identity& identity) const;
+
+  /// Fails unless a publisher of a trusted network has signed the record, and it has not expired at
+  /// `timestamp`. It does not check the signatures of MirrorRecord::records.
+  [[nodiscard]] Result<MirrorRecord> open_record(ByteSpan bytes, const TrustStore& trust_store,
+                                                 uint64_t timestamp) const;
+};
+
+/// The files with one content. Each *object* has up to kGenerationsPerObject data generations, or one hash
+/// page.
+class MirrorContentFiles {
+ public:
+  MirrorContentFiles(const Manifest& content, const std::optional<Digest>& content_secret);
+
+  [[nodiscard]] const ContentLayout& get_layout() const { return layout_; }
+
+  /// Both are relative to the root of the mirror.
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] std::string get_object_path(GenerationIndex index) const;
+
+  /// Returns the generations of the object that has `index`.
+  [[nodiscard]] GenerationRange get_object_range(GenerationIndex index) const;
+
+  /// Returns where the generation starts in its object, and where it ends.
+  [[nodiscard]] size_t get_start_offset(GenerationIndex index) const;
+  [[nodiscard]] size_t get_end_offset(GenerationIndex index) const;
+
+  /// Is set if each generation is stored as a result of encrypt_frame().
+  [[nodiscard]] const std::optional<ReleaseKey>& get_key() const { return key_; }
+
+ private:
+  [[nodiscard]] size_t get_tag_size() const { return key_ ? kFrameTagBytes : 0; }
+
+  ContentLayout layout_;
+  std::optional<ReleaseKey> key_;
+  std::string directory_;
+};
+
+}  // namespace rankcast

@@ -1,0 +1,95 @@
+#include "studio_operations/mirror_selection.hpp"
+
+#include <map>
+#include <set>
+
+namespace rankcast {
+namespace {
+
+class VersionSelector {
+ public:
+  explicit VersionSelector(const MirrorSyncOptions& options) : options_(&options) {}
+
+  void add_version(const PublicationInfo& publication) {
+    const Manifest& manifest = publication.manifest;
+    // See "Rollback deltas" in docs/tree-format.md.
+    if (manifest.is_embargoed()) embargoed_timestamps_.insert({manifest.timestamp, manifest.timestamp + 2});
+    if (!is_exported(publication) || (manifest.is_embargoed() && !options_->copies_embargoed_content)) return;
+    // A migrated name can have several contents, and resolves to the first.
+    const auto [entry, is_new] = versions_.try_emplace(manifest.name);
+    if (!is_new) return;
+    entry->second = {.reference = get_reference(manifest), .contents = {manifest}};
+    add_name(entry->second, publication);
+  }
+
+  /// Call it after all versions are added. So is add_channel().
+  void add_internal_name(const PublicationInfo& publication) {
+    const Manifest& manifest = publication.manifest;
+    MirroredVersion* version = find_version(parse_alias_owner(manifest.name).value_or(ContentReference{}));
+    if (version == nullptr || !is_exported(publication)) return;
+    // A rollback delta would show that its base has a successor under embargo.
+    if (!manifest.is_alias() && embargoed_timestamps_.contains(manifest.timestamp) &&
+        !options_->copies_embargoed_content)
+      return;
+    version->contents.push_back(manifest);
+    if (!manifest.is_alias() && !embargoed_timestamps_.contains(manifest.timestamp))
+      add_name(*version, publication);
+  }
+
+  void add_channel(const PublicationInfo& publication) {
+    MirroredVersion* version = find_version(get_reference(publication.manifest));
+    if (version != nullptr && is_exported(publication)) add_name(*version, publication);
+  }
+
+  std::vector<MirroredVersion> take_versions() {
+    std::vector<MirroredVersion> versions;
+    for (auto& [name, version] : versions_) versions.push_back(std::move(version));
+    return versions;
+  }
+
+ private:
+  [[nodiscard]] bool is_exported(const PublicationInfo& publication) const {
+    const NameRecord& record = publication.records.front();
+    return has_name_prefix(record.get_name(), options_->name_prefix) &&
+           options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name());
+  }
+
+  MirroredVersion* find_version(const ContentReference& reference) {
+    const auto entry = versions_.find(reference.name);
+    return entry != versions_.end() && entry->second.reference == reference ? &entry->second : nullptr;
+  }
+
+  static void add_name(MirroredVersion& version, const PublicationInfo& publication) {
+    const NameRecord& record = publication.records.front();
+    // An origin lists an internal name before the end of its vote.
+    if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
+      return;
+    const MirrorRecordFile file{record.get_name()};
+    version.names.push_back({file, publication.records});
+  }
+
+  const MirrorSyncOptions* options_;
+  std::map<std::string, MirroredVersion> versions_;
+  std::set<uint64_t> embargoed_timestamps_;
+};
+
+}  // namespace
+
+std::vector<MirroredVersion> select_mirrored_versions(std::span<const PublicationInfo> publications,
+                                                      const MirrorSyncOptions& options) {
+  VersionSelector selector(options);
+  for (const PublicationInfo& publication : publications) {
+    if (!publication.channel && !is_internal_name(publication.manifest.name))
+      selector.add_version(publication);
+  }
+  for (const PublicationInfo& publication : publications) {
+    if (!publication.channel && is_internal_name(publication.manifest.name))
+      selector.add_internal_name(publication);
+  }
+  for (const PublicationInfo& publication : publications) {
+    if (publication.channel) selector.add_channel(publication);
+  }
+  return selector.take_versions();
+}
+
+}  // namespace rankcast

@@ -1,0 +1,27 @@
+// Decides what a mirror may hold. The origins list more to a publisher than the public may know.
+#pragma once
+
+#include "mirror/mirror_format.hpp"
+#include "names/publication.hpp"
+#include "studio_operations/mirror_sync.hpp"
+
+namespace rankcast {
+
+struct MirroredName {
+  MirrorRecordFile file;
+  std::vector<NameRecord> records;  ///< As in MirrorRecord.
+};
+
+/// A published name with its aliases, rollback deltas, waypoint records and channels.
+struct MirroredVersion {
+  ContentReference reference;
+  std::optional<Digest> content_secret;
+  std::vector<Manifest> contents;
+  std::vector<MirroredName> names;  ///< The channels are last. It is empty under embargo.
+};
+
+/// `publications` is a publisher's listing of all names.
+std::vector<MirroredVersion> select_mirrored_versions(std::span<const PublicationInfo> publications,
+                                                      const MirrorSyncOptions& options);
+
+}  // namespace rankcast
