@@ -101,6 +101,7 @@ void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror) {
     const size_t size_bytes =
         mirror.start_request(now, static_cast<GenerationIndex>(std::max(max_count, 1.0)), selection);
     if (size_bytes == 0) return;
+    paced_request_time_ = now;
     pacing_time_ = now + from_seconds(static_cast<double>(size_bytes) / bytes_per_second);
   }
 }
@@ -172,6 +173,8 @@ size_t MirrorSet::find_usable_mirror(size_t first_index) const {
 TimePoint MirrorSet::get_progress_time() const {
   TimePoint time = TimePoint::min();
   for (const MirrorPath& mirror : mirrors_) time = std::max(time, mirror.get_progress_time());
+  // Under a low rate limit, the pause after a successful request can exceed the timeout.
+  if (time >= paced_request_time_) time = std::max(time, std::min(pacing_time_, poll_time_.value_or(time)));
   return time;
 }
 

@@ -68,8 +68,9 @@ class MirrorSet {
   TimePoint stall_start_time_;
   bool replaces_routers_ = false;
   bool is_waiting_for_turn_ = false;
-  Duration total_wait_{};  ///< For turns at full ports.
-  TimePoint pacing_time_;  ///< Under a rate limit, no request starts before it.
+  Duration total_wait_{};         ///< For turns at full ports.
+  TimePoint paced_request_time_;  ///< The start of the last request.
+  TimePoint pacing_time_;         ///< Under a rate limit, no request starts before it.
 };
 
 }  // namespace rankcast

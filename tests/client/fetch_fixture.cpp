@@ -79,6 +79,11 @@ void FetchFixture::share_access_link(double rate_mbps) {
   network.set_hop_plan(std::move(plan));
 }
 
+NameRecord FetchFixture::make_record() const {
+  return sign_name_record(1, make_omitted_payload_manifest("/test/patch", 1, size_bytes_, kPrivateKey),
+                          RecordStage::kCommitted, kPrivateKey);
+}
+
 void FetchFixture::start_fetch(FetchOutput* output) {
   ++options.faces.random_seed.back();
   fetch = std::make_unique<FetchNode>(options, output != nullptr ? *output : comparing_output_);

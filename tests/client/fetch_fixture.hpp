@@ -37,6 +37,9 @@ class FetchFixture : public testing::Test {
   /// Puts one more link between the client and the links of all servers. Call it after adding them.
   void share_access_link(double rate_mbps);
 
+  /// Returns the record that the servers have, with PayloadMode::kOmitted.
+  [[nodiscard]] NameRecord make_record() const;
+
   /// By default, the output compares each generation with the content.
   void start_fetch(FetchOutput* output = nullptr);
   Result<> wait_for_result();

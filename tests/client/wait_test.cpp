@@ -1,5 +1,5 @@
 // What a fetch declares, and how long it honors a router's request to wait for its turn.
-#include "tests/client/fetch_fixture.hpp"
+#include "tests/client/simulated_mirror.hpp"
 #include "wire/packet_header.hpp"
 
 namespace rankcast {
@@ -80,6 +80,21 @@ class TurnWaitTest : public FetchFixture {
   std::optional<WaitAnnouncer> announcer;
   SpoolingOutput output;
 };
+
+TEST_F(TurnWaitTest, LeavesAWaitAboveTheLimitToTheMirror) {
+  announcer.emplace(*add_path().origin, 30s, network.get_time() + 30s);
+  SimulatedMirror::add_path(*this).max_wait = 20s;
+  start_fetch();
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_LT(network.get_elapsed_time(), 8s);
+}
+
+TEST_F(TurnWaitTest, KeepsAWaitBelowTheLimitFromTheMirror) {
+  const Server& server = add_path();
+  SimulatedMirror::add_path(*this).max_wait = 70s;
+  expect_success_after_wait(server);
+  EXPECT_EQ(fetch->get_progress().mirror_bytes, 0);
+}
 
 TEST_F(TurnWaitTest, OutlastsTheTimeoutBesideAPathThatDeliversNothing) {
   const Server& full_server = add_path();

@@ -14,6 +14,8 @@ TEST(PathSyntaxTest, ParsesEveryOptionAndIgnoresWhitespace) {
   EXPECT_EQ(path.budget_bytes, 2 << 20);
   EXPECT_TRUE(path.is_backup);
   EXPECT_EQ(parse_path("[::1]:1, label = fibre").label, "fibre");
+  EXPECT_THAT(parse_path(" HTTPS://cdn.example/a=b/ ,backup").routers,
+              testing::ElementsAre("HTTPS://cdn.example/a=b/"));
   EXPECT_EQ(parse_path(" [::1]:1,backup ").label, "[::1]:1,backup");
 }
 
@@ -27,6 +29,10 @@ TEST(PathSyntaxTest, NamesTheCauseOfEachError) {
       {"127.0.0.1:1,device=eth0", "'device' is unknown"},
       {"127.0.0.1:1,budget=1MB,budget=2MB", "repeated"},
       {"127.0.0.1:1,interface=0123456789abcdef", "exceeds 15 bytes"},
+      {"https://", "must be https://HOST"},
+      {"https://cdn.example/a?token=1", "without spaces, '?' or '#'"},
+      {"https://user:secret@cdn.example/", "user name or password"},
+      {"127.0.0.1:1,https://cdn.example", "a path of its own"},
       {"127.0.0.1:1,source=::1", "IP version"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_path(test_case.first); },

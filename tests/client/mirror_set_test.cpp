@@ -1,0 +1,79 @@
+// When a fetch uses its mirror. wait_test.cpp has the cases of a full port.
+#include "client/path_set.hpp"
+#include "tests/client/simulated_mirror.hpp"
+
+namespace rankcast {
+namespace {
+
+class MirrorSetTest : public FetchFixture {
+ public:
+  static constexpr uint64_t kSizeBytes = 100'000'000;
+
+  MirrorSetTest() : FetchFixture(kSizeBytes) {}
+
+  Server& server = add_path(50, 100ms, 0.05);
+  SimulatedMirror& mirror = SimulatedMirror::add_path(*this);
+};
+
+TEST_F(MirrorSetTest, SendsNoRequestWhileARouterDelivers) {
+  start_fetch();
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(mirror.get_sent_bytes(), 0);
+}
+
+TEST_F(MirrorSetTest, SuppliesEverythingAtItsRateWithoutRouters) {
+  network.block_link(server.link);
+  start_fetch();
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(fetch->get_progress().mirror_bytes, kSizeBytes);
+  EXPECT_EQ(fetch->get_path_statistics(1).bytes_received, kSizeBytes);
+  EXPECT_LT(network.get_elapsed_time(), 22s);
+}
+
+TEST_F(MirrorSetTest, BridgesAnOutageAndThenStops) {
+  start_fetch();
+  network.run_for(3s);
+  network.block_link(server.link);
+  network.run_for(8s);
+  network.unblock_link(server.link);
+  network.run_for(2s);
+  const uint64_t mirror_bytes = fetch->get_progress().mirror_bytes;
+  EXPECT_GT(mirror_bytes, 20'000'000);
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(fetch->get_progress().mirror_bytes, mirror_bytes);
+}
+
+TEST_F(MirrorSetTest, DoesNotCommitAfterItsRecordHasExpired) {
+  network.block_link(server.link);
+  mirror.expiry_time = network.get_time() + 10s;
+  start_fetch();
+  EXPECT_THAT(wait_for_error().message, testing::HasSubstr("have not confirmed that the record is current"));
+}
+
+TEST_F(MirrorSetTest, FollowsTheRateLimitAndAPause) {
+  network.block_link(server.link);
+  options.rate_limit_bps = 4e6;
+  start_fetch();
+  network.run_for(41s);
+  EXPECT_NEAR(static_cast<double>(mirror.get_received_bytes()), 20e6 / kMirrorTrafficFactor, 5e5);
+  fetch->pause_fetch();
+  network.wake_node(client_host);
+  network.run_for(1ms);
+  const std::pair traffic(mirror.get_received_bytes(), mirror.get_sent_bytes());
+  network.run_for(100s);
+  EXPECT_EQ(std::pair(mirror.get_received_bytes(), mirror.get_sent_bytes()), traffic);
+  fetch->resume_fetch();
+  network.wake_node(client_host);
+  EXPECT_TRUE(wait_for_result());
+}
+
+TEST_F(MirrorSetTest, OutlastsTheTimeoutAtTheLowestRateLimit) {
+  network.block_link(server.link);
+  options.rate_limit_bps = 1e5;
+  start_fetch();
+  network.run_for(100s);
+  EXPECT_FALSE(fetch->get_result());
+}
+
+}  // namespace
+}  // namespace rankcast
