@@ -51,10 +51,10 @@ class Content:
         write_random_file(self.path, size_bytes)
         self.publish_file(namespace, self.path, CONTENT_NAME)
 
-    def publish_file(self, namespace: Namespace, path: Path, name: str) -> None:
+    def publish_file(self, namespace: Namespace, path: Path, name: str, *options: str) -> None:
         read_line(namespace.start_process(
             [self.binary_path, "publish", path, name, f"--key={self.directory}/publisher.key", "--json",
-             self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES)]))
+             self.network_key_option, *(f"--origin={address}" for address in ORIGIN_ADDRESSES), *options]))
 
     def start_origin(self, namespace: Namespace, address: str, store_directory: Path) -> None:
         read_line(namespace.start_process(
@@ -99,12 +99,12 @@ class Rankcast(Peer):
                             copy_function=link_or_copy_file)
             self.content.start_origin(self.topology.server, ORIGIN_ADDRESSES[0], store_directory)
 
-    def start_server(self) -> Process:
+    def start_server(self, *options: str) -> Process:
         self.start_origin()
         router = self.topology.server.start_process(
             [self.content.binary_path, "router", "--listen", ROUTER_ADDRESS, "--peer", ORIGIN_ADDRESSES[0],
              "--threads=1", "--cache-size=256MiB", self.content.trust_option,
-             self.content.network_key_option])
+             self.content.network_key_option, *options])
         read_line(router)
         return router
 

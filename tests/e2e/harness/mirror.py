@@ -28,7 +28,7 @@ class Mirror:
         """Sets `address`, which is the URL. The directives of nginx apply to the mirror's location."""
         listen = listen or find_free_address()
         stem = self.network.make_path("nginx")
-        self.log_path, pid_path, configuration_path = (Path(f"{stem}.{end}") for end in ("log", "pid", "conf"))
+        self.log_path, pid_path, configuration_path = map(stem.with_suffix, (".log", ".pid", ".conf"))
         temporary_paths = "".join(f"{module}_temp_path {stem}.{module};"
                                   for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
         configuration_path.write_text(f"""
