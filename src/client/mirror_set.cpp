@@ -145,12 +145,12 @@ void MirrorSet::discard_records() {
   resolver_->set_mirror_support(MirrorSupport::kNone);
 }
 
-void MirrorSet::look_up_name(const std::string& name, NameLookup::RecordHandler handler) {
-  continue_lookup(find_usable_mirror(0), name, std::move(handler));
+void MirrorSet::look_up_name(const std::string& name, const NameLookup::RecordHandler& handler) {
+  continue_lookup(find_usable_mirror(0), name, handler);
 }
 
 void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
-                                NameLookup::RecordHandler handler) {
+                                const NameLookup::RecordHandler& handler) {
   const auto handle_answer = [=, this](TimePoint now, const Result<MirrorAnswer>& answer) {
     if (answer && trust_store_->verify_record(answer->records.front(), RecordStage::kCommitted)) {
       handler(now, std::make_shared<const NameRecord>(answer->records.front()));

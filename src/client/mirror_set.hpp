@@ -30,7 +30,7 @@ class MirrorSet {
   }
 
   /// Like NameLookup. It asks one mirror after the other, and requires can_look_up_name().
-  void look_up_name(const std::string& name, NameLookup::RecordHandler handler);
+  void look_up_name(const std::string& name, const NameLookup::RecordHandler& handler);
   void cancel_lookup() { lookup_request_.reset(); }
 
   [[nodiscard]] TimePoint get_progress_time() const;
@@ -46,7 +46,8 @@ class MirrorSet {
   /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.
   [[nodiscard]] bool is_wait_too_long(TimePoint now, const MirrorPath& mirror) const;
   void start_requests(TimePoint now, MirrorPath& mirror);
-  void continue_lookup(size_t mirror_index, const std::string& name, NameLookup::RecordHandler handler);
+  void continue_lookup(size_t mirror_index, const std::string& name,
+                       const NameLookup::RecordHandler& handler);
 
   /// Returns the index of the first mirror that has the record of the fetch, or the number of mirrors.
   [[nodiscard]] size_t find_usable_mirror(size_t first_index) const;

@@ -43,6 +43,7 @@ class VersionSelector {
 
   std::vector<MirroredVersion> take_versions() {
     std::vector<MirroredVersion> versions;
+    versions.reserve(versions_.size());
     for (auto& [name, version] : versions_) versions.push_back(std::move(version));
     return versions;
   }
