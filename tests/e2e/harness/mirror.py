@@ -1,6 +1,5 @@
 """A mirror's directory, and nginx with TLS in front of it."""
 import json
-from pathlib import Path
 
 from .network import repeat_option
 from .ports import find_free_address
