@@ -73,6 +73,9 @@ class File {
   /// writeback.
   virtual void announce_size(uint64_t /*size_bytes*/) {}
 
+  /// Returns the disk space of the file, which exceeds its size after announce_size(), or 0 if it is unknown.
+  virtual uint64_t get_allocated_bytes() { return 0; }
+
   /// Reads a range into the page cache, or starts that, so that the order of the calls is that of the disk's
   /// requests. It guarantees nothing.
   virtual void load_range(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}

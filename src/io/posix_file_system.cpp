@@ -209,6 +209,11 @@ class PosixFile final : public File {
       ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes));
   }
 
+  uint64_t get_allocated_bytes() override {
+    struct stat status = {};
+    return ::fstat(descriptor_.get(), &status) == 0 ? static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE : 0;
+  }
+
   void load_range(uint64_t offset, uint64_t size_bytes) override {
     // The next open() of a FUSE file drops its pages.
     if (has_file_system_type(descriptor_.get(), FUSE_SUPER_MAGIC)) return;

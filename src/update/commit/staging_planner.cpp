@@ -22,6 +22,15 @@ StagedNames list_staged_names(const FileTable& files, const CommitPlan& plan) {
   return names;
 }
 
+/// Returns how much of `final_size_bytes` the staged file at `path`, of `size_bytes`, already has on its
+/// disk.
+uint64_t count_staged_space(FileSystem& file_system, const std::filesystem::path& path, uint64_t size_bytes,
+                            uint64_t final_size_bytes) {
+  if (final_size_bytes >= kMinReservedFileBytes || size_bytes >= final_size_bytes) return final_size_bytes;
+  const auto file = file_system.open_replacement_file(path, OpenMode::kRead, {});
+  return std::clamp<uint64_t>(file ? (*file)->get_allocated_bytes() : 0, size_bytes, final_size_bytes);
+}
+
 /// The *anchor* of a changed path is its innermost ancestor that exists throughout the commit. The new entry
 /// inherits its attributes, and is on its volume.
 class LocationChooser {
@@ -233,9 +242,11 @@ SpaceCounter count_required_space(FileSystem& file_system, const StagingLocation
   if (plan.overlay_bytes > 0) counter.add_entry(plan.root.path, {.range = {0, plan.overlay_bytes}});
   if (!counter.get_volumes().empty()) counter.add_commit_state(directories.front(), tree_index);
   for (const auto& [entry_index, range] : staged_ranges) {
-    const uint64_t size_bytes = files.get_entries()[entry_index].range.size_bytes;
-    counter.subtract_file(directories[plan.entries[entry_index].location_index],
-                          size_bytes >= kMinReservedFileBytes ? size_bytes : range.size_bytes);
+    const TreeEntry& entry = files.get_entries()[entry_index];
+    const EntryPlan& entry_plan = plan.entries[entry_index];
+    counter.subtract_file(directories[entry_plan.location_index],
+                          count_staged_space(file_system, locations.get_staged_path(plan, entry, entry_plan),
+                                             range.size_bytes, entry.range.size_bytes));
   }
   return counter;
 }
