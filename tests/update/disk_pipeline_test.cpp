@@ -3,6 +3,7 @@
 
 #include "tests/update/tree_fixture.hpp"
 #include "update/outputs/output.hpp"
+#include "update/outputs/prerelease_check.hpp"
 
 namespace rankcast {
 namespace {
@@ -140,6 +141,24 @@ TEST_F(DiskPipelineTest, TrustedFilesAreReadOnlyIfTheirTimeHasChanged) {
   ASSERT_TRUE(disk.open_file("/games/output/kept1", OpenMode::kReadWrite).value()->write_at(0, Bytes(8)));
   ASSERT_TRUE(fetch_version(old_version, true));
   EXPECT_EQ(read_snapshot(disk), old_tree);
+}
+
+TEST_F(DiskPipelineTest, RepairIgnoresTheCheckBeforeARelease) {
+  ASSERT_TRUE(fetch_version(old_version));
+  RandomExecutor executor;
+  PrereleaseCheck check(disk, executor, kOutputPath);
+  for (int count = 0; count < 2; ++count) {  // It first measures the installation.
+    check.advance_check({}, 0, 1);
+    while (executor.run_step()) continue;
+  }
+  ASSERT_TRUE(fetch_version(new_version));
+  ASSERT_EQ(kept_read_count, 0);
+
+  disk.flip_bit("/games/output/kept1", 5, testbed::DiskLayer::kDevice);
+  disk.open_file("/games/output/kept1", OpenMode::kRead).value()->evict_cached_pages();
+  ASSERT_NE(read_snapshot(disk), new_tree);
+  ASSERT_TRUE(fetch_version(new_version));
+  EXPECT_EQ(read_snapshot(disk), new_tree);
 }
 
 TEST_F(DiskPipelineTest, DamagedStampsAreIgnored) {

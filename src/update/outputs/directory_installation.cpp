@@ -59,7 +59,14 @@ class DirectoryInstallation final : public Installation {
   }
 
   FileStamps read_stamps() override {
-    return plan_.has_mixed_versions ? FileStamps() : read_file_stamps(*file_system_, output_path_);
+    if (plan_.has_mixed_versions) return {};
+    FileStamps stamps = read_file_stamps(*file_system_, output_path_);
+    // A fetch of the installed version is a repair, which must find damage that has changed no time.
+    if (std::ranges::any_of(installed_.replaced, [this](const VersionRecord& record) {
+          return record.provenance.table_hash == provenance_.table_hash;
+        }))
+      stamps.recent.clear();
+    return stamps;
   }
 
   [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {
