@@ -79,6 +79,12 @@ Result<> RecoveryNode::prepare_requests() {
   if (is_voting && (evidence_.has_stored_record() || min_round_epoch > 0))
     return pages.size() < origin_count ? Result<>{} : check_no_missing_record(max_round_epoch);
   if (pages.size() < (options_.allows_missing_origins ? get_majority(origin_count) : origin_count)) {
+    if (pages.size() < origins_.get_sessions().size()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "--origin names only {} different stores of {}{}\n  if one backup is restored to "
+                        "several origins, stop the further ones, delete their STORE/identity and start them",
+                        pages.size(), origin_count, origins_.format_statuses());
+    }
     return make_error(
         ErrorCode::kUnavailable,
         "--origin names {} of the {} origins, and the others can have later changes\n  name all "

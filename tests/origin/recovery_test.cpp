@@ -307,6 +307,13 @@ TEST_F(RecoveryTest, MissingOriginNeedsTheOptionAndCatchesUpLater) {
   EXPECT_TRUE(cluster.serves_content({2}, content, kStableChannel));
 }
 
+TEST_F(RecoveryTest, OneBackupOnTwoOriginsIsNamedAsTheCause) {
+  back_up_stores();
+  backups[1].copy_from(backups[0]);
+  restore_stores();
+  EXPECT_THAT(cluster.recover_history(all_origins), has_error(ErrorCode::kUnavailable, "same store ID"));
+}
+
 TEST_F(RecoveryTest, EachTrustedKeyIsRequiredAndOtherNamesKeepTheirRecords) {
   trust_keys({kTestPrivateKey, kSecondKey});
   TestPublisher& publisher = cluster.add_publisher(make_content(1001), all_origins, kNextName);
