@@ -323,8 +323,11 @@ struct Options {
   bool keeps_later_version = false;
 
   /// An update of a directory does not read the files that it keeps, if they still have the size and the
-  /// modification time of their last verification. Status::kOk then does not vouch for those: a failing disk,
-  /// or a program that restores the time, can have changed them.
+  /// modification time of their last verification. Its time then depends only on the changed files: 19.5
+  /// instead of 29.7 s for 367 of 987 MB on a modelled hard disk (journal/disk-pipeline.md). It is off
+  /// because Status::kOk then does not vouch for the kept files: a failing disk, or a program that restores
+  /// the time, can have changed them. Turn it on for small patches of a large game on a slow disk, if the
+  /// launcher also offers a repair, which is a fetch without it.
   bool trusts_unchanged_files = false;
 
   std::optional<Queue> queue;
