@@ -115,7 +115,7 @@ def test_metrics_pass_promtool_and_cover_the_rules_and_the_manual(network, route
         text = daemon.request_admin("/metrics")
         run_command("promtool", "check", "metrics", input=text)
         exposed_names.update(re.findall(r"# TYPE (\w+)", text))
-    for path in [RULES_PATH, SOURCE_DIRECTORY / "docs" / "deployment.md"]:
+    for path in [RULES_PATH, SOURCE_DIRECTORY / "docs" / "monitoring.md"]:
         assert set(re.findall(r"(?<!:)\brankcast_\w+", path.read_text())) - exposed_names == set()
 
 

@@ -1,4 +1,4 @@
-"""The runbook of docs/deployment.md on full caches, while consoles fetch over UDP and over TCP."""
+"""The steps of docs/release-guide.md on full caches, while consoles fetch over UDP and over TCP."""
 import contextlib
 import json
 import os

@@ -117,6 +117,17 @@ class Network(contextlib.ExitStack):
         """Takes the same options as start_origin()."""
         return self._start_node("router", arguments, **options)
 
+    def start_named_routers(self):
+        """Starts two origins, a parent and its two children. Returns the routers by their identities."""
+        self.start_origins()
+        routers = {}
+        for name in ["parent", "edge-1", "edge-2"]:
+            routers[name] = self.start_router("--threads", 2, peers=[routers["parent"]] if routers else None,
+                                              identity=self.keys.enroll_node(name, "router"))
+        for router in routers.values():
+            wait_until(router.is_ready, "the router to be ready")
+        return routers
+
     def start_relay(self, target, **options):
         return self.enter_context(contextlib.closing(Relay(target.address, **options)))
 
