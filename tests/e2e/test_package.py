@@ -10,6 +10,8 @@ import pytest
 
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command, run_rankcast, wait_until
 
+BUILD_TIMEOUT_S = 900  # The scripts compile at the lowest priority, beside the other tests.
+
 pytestmark = [
     pytest.mark.skipif(BUILD_DIRECTORY != SOURCE_DIRECTORY / "build", reason="the scripts use only build/"),
     pytest.mark.xdist_group("scripts"),  # Two scripts must not use the build directory at once.
@@ -18,7 +20,8 @@ pytestmark = [
 
 @pytest.fixture(scope="module")
 def package_paths(tmp_path_factory):
-    result = run_command(SOURCE_DIRECTORY / "scripts/package", tmp_path_factory.mktemp("packages"))
+    result = run_command(SOURCE_DIRECTORY / "scripts/package", tmp_path_factory.mktemp("packages"),
+                         timeout_s=BUILD_TIMEOUT_S)
     return dict(zip(["tarball", "deb"], result.stdout.splitlines()[-2:]))
 
 
@@ -138,4 +141,5 @@ def test_installed_files_are_hardened(prefix):
 
 
 def test_demo_fetches_an_identical_file():
-    assert "is identical" in run_command(SOURCE_DIRECTORY / "scripts/demo", "5MB").stdout
+    result = run_command(SOURCE_DIRECTORY / "scripts/demo", "5MB", timeout_s=BUILD_TIMEOUT_S)
+    assert "is identical" in result.stdout

@@ -29,10 +29,10 @@ def wait_until(predicate, description, timeout_s=TIMEOUT_S):
     return result
 
 
-def run_command(*arguments, expected_code=0, **options):
+def run_command(*arguments, expected_code=0, timeout_s=TIMEOUT_S, **options):
     """Runs a command to completion, checks its exit code, and returns the CompletedProcess."""
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, errors="replace",
-                            timeout=TIMEOUT_S, **options)
+                            timeout=timeout_s, **options)
     assert result.returncode == expected_code, result.stdout + result.stderr
     return result
 
