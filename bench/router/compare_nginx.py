@@ -67,9 +67,11 @@ def measure_router(topology: Topology, content: PatternContent, arguments: argpa
     router = start_router(topology.server, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, ["--threads=1"])
     content.prefetch_contents(topology.server, ROUTER_ADDRESS)
     pin_process(router, [SERVER_CPU])
+    process_id_path = content.directory / "router.pid"
+    process_id_path.write_text(str(router.pid))
     load = topology.client.start_process(
         [BUILD_DIRECTORY / "bench/bin/router_load_benchmark", *content.list_load_arguments(),
-         f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}", f"--clients={arguments.clients}",
+         f"--via={ROUTER_ADDRESS}", f"--router-pid-file={process_id_path}", f"--clients={arguments.clients}",
          f"--threads={THREAD_COUNT}", "--external-links", f"--warmup={WARMUP_S}", f"--duration={DURATION_S}",
          *list_link_options(arguments), f"--fetch-bytes={FETCH_BYTES}", "--tcp-fraction=0.03", "--connect=2"])
     time.sleep(WARMUP_S)

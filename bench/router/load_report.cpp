@@ -74,16 +74,21 @@ nlohmann::json make_load_report(std::span<const std::unique_ptr<LoadThread>> thr
   LoadCounters all;
   LoadCounters measured;
   std::vector<double> timeline_gbps;
+  double worst_second_gbps = INFINITY;
   for (const LoadCounters& counters : timeline) {
     all.add_counters(counters);
-    if (options.start_time + (timeline_gbps.size() * 1s) >= options.measurement_time)
-      measured.add_counters(counters);
+    const Duration offset = options.start_time + (timeline_gbps.size() * 1s) - options.measurement_time;
     timeline_gbps.push_back(std::round(8e-7 * counters.get_value(kContentBytes)) / 100);
+    if (offset < 0s) continue;
+    measured.add_counters(counters);
+    if (to_seconds(offset + 1s) <= times.elapsed_s)
+      worst_second_gbps = std::min(worst_second_gbps, timeline_gbps.back());
   }
   const double gigabits = 8e-9 * measured.get_value(kContentBytes);
   const double udp_bytes = measured.get_value(kUdpContentBytes);
   nlohmann::json report{
       {"gbps", gigabits / times.elapsed_s},
+      {"worst_second_gbps", worst_second_gbps},
       {"gbps_per_core", gigabits / times.router_cpu_s},
       {"router_cores", times.router_cpu_s / times.elapsed_s},
       {"generator_cores", times.generator_cpu_s / times.elapsed_s},

@@ -48,6 +48,13 @@ std::shared_ptr<const Manifest> resolve_manifest(const SocketAddress& router_add
   return manifest;
 }
 
+pid_t read_process_id(const std::string& path) {
+  pid_t process_id = 0;
+  if (!(std::ifstream(path) >> process_id))
+    throw std::runtime_error(fmt::format("{} has no process ID", path));
+  return process_id;
+}
+
 double read_cpu_seconds(pid_t process_id) {
   clockid_t clock_id{};
   timespec time{};
@@ -66,8 +73,8 @@ PatternCatalog load_catalog(const SocketAddress& router_address, const std::vect
   return {manifests, names, Bytes(std::istreambuf_iterator<char>(pattern_file), {})};
 }
 
-nlohmann::json run_load(LoadOptions options, const PatternCatalog& catalog, pid_t router_process_id,
-                        std::chrono::seconds warmup, Duration duration) {
+nlohmann::json run_load(LoadOptions options, const PatternCatalog& catalog,
+                        const std::string& process_id_path, std::chrono::seconds warmup, Duration duration) {
   options.start_time = get_current_time() + kStartDelay + (options.client_count * kStartDelayPerClient);
   options.measurement_time = options.start_time + warmup;
   if (options.port_rate_mbps > 0) options.port = std::make_shared<SharedPort>(options.port_rate_mbps * 1e6);
@@ -82,6 +89,7 @@ nlohmann::json run_load(LoadOptions options, const PatternCatalog& catalog, pid_
     running_threads.emplace_back(std::bind_front(&LoadThread::run_loop, thread.get()));
 
   std::this_thread::sleep_until(options.measurement_time);
+  const pid_t router_process_id = read_process_id(process_id_path);
   const double router_cpu_s = read_cpu_seconds(router_process_id);
   const double generator_cpu_s = read_cpu_seconds(0);
   const auto is_finished = [](const auto& thread) {
@@ -136,7 +144,7 @@ int main(int argument_count, char** arguments) {
   std::string key_path;
   std::string pattern_path;
   std::string network_key_path;
-  pid_t router_process_id = 0;
+  std::string process_id_path;
   double connect_s = 0;
   uint32_t warmup_s = 2;
   double duration_s = 5;
@@ -146,7 +154,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--via", router_address)->required();
   app.add_option("--trust", key_path)->required();
   app.add_option("--pattern-file", pattern_path)->required()->check(CLI::ExistingFile);
-  app.add_option("--router-pid", router_process_id, "The process whose CPU time is measured")->required();
+  app.add_option("--router-pid-file", process_id_path,
+                 "Names, after the warm-up, the process whose CPU time is measured")
+      ->required();
   app.add_option("--as-routers", network_key_path,
                  "A network key, with which the consoles enroll as routers");
   app.add_option("--connect", connect_s, "Seconds over which the consoles start");
@@ -162,9 +172,8 @@ int main(int argument_count, char** arguments) {
         rankcast::load_self_enrolled_identity(network_key_path, rankcast::Role::kRouter).value();
   rankcast::reserve_descriptors(options.client_count * 2);
   const auto catalog = rankcast::load_catalog(options.router_address, names, key_path, pattern_path);
-  const nlohmann::json report =
-      rankcast::run_load(options, catalog, router_process_id, std::chrono::seconds(warmup_s),
-                         rankcast::from_seconds(duration_s));
+  const nlohmann::json report = rankcast::run_load(
+      options, catalog, process_id_path, std::chrono::seconds(warmup_s), rankcast::from_seconds(duration_s));
   fmt::print("{}\n", report.dump());
   return report["wrong_slices"] == 0 ? 0 : 1;
 }

@@ -30,7 +30,8 @@ Figures = dict[str, float]
 ROOFLINE_SENDER_COUNTS = {"roofline-1": 1, "roofline-8": 8}
 CASE_NAMES = ["roofline", *ROOFLINE_SENDER_COUNTS, *NGINX_URLS, *ROUTER_CASES]
 COLUMNS = ["offered_gbps", "gbps", "gbps_per_core", "router_cores", "wire_bytes_per_byte", "p1_fair_share",
-           "waiting_clients", "p95_queue_ms",
+           "waiting_clients", "unserved_clients", "silent_faces", "p95_queue_ms", "worst_second_gbps",
+           "pauses_over_5_ms", "pauses_over_10_ms", "pauses_over_50_ms", "generator_cores",
            "slices_per_message", "p99_connect_s", "storm_p99_connect_s", "units_per_cpu_s",
            "late_uplink_fraction", "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
@@ -67,6 +68,16 @@ def start_router(namespace: Namespace, content: Content, address: str, peer_addr
     return router
 
 
+def read_pause_counts(namespace: Namespace) -> Figures:
+    metrics = run_command(namespace, ["curl", "-fsS", "--noproxy", "*", f"http://{ROUTER_ADDRESS}/metrics"])
+    return {f"pauses_over_{threshold_ms}_ms": float(count) for threshold_ms, count
+            in re.findall(r'^rankcast_worker_pauses_total{over_ms="(\d+)"} (\S+)', metrics, re.MULTILINE)}
+
+
+def subtract_figures(figures: Figures, initial_figures: Figures) -> Figures:
+    return {name: value - initial_figures[name] for name, value in figures.items()}
+
+
 def read_load_figures(load: Process, expects_data: bool = True) -> Figures:
     line = read_line(load)
     print(line, end="", file=sys.stderr)
@@ -84,9 +95,16 @@ def measure_router(namespace: Namespace, content: PatternContent, case: RouterCa
         content.start_origin(namespace, address, content.directory / f"store{index}")
     cache_bytes = int(case.cache_ratio * content.size_bytes)
     disk_options = [f"--disk-cache={cache_directory}", f"--disk-cache-size={2 * content.size_bytes}"]
-    router = start_router(namespace, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, [
-        f"--threads={arguments.workers}", f"--cache-size={cache_bytes}",
-        *(disk_options if case.has_disk_cache else []), *arguments.router_options.split()])
+    process_id_path = content.directory / "router.pid"
+
+    def start_measured_router() -> Process:
+        process = start_router(namespace, content, ROUTER_ADDRESS, ORIGIN_ADDRESSES, [
+            f"--threads={arguments.workers}", f"--cache-size={cache_bytes}",
+            *(disk_options if case.has_disk_cache else []), *arguments.router_options.split()])
+        process_id_path.write_text(str(process.pid))
+        return process
+
+    router = start_measured_router()
     if case.is_warm:
         content.prefetch_contents(namespace, ROUTER_ADDRESS)
     pin_process(router, router_cpus)
@@ -94,18 +112,26 @@ def measure_router(namespace: Namespace, content: PatternContent, case: RouterCa
     def start_load(options: str) -> Process:
         return namespace.start_process(
             ["taskset", "--cpu-list", ",".join(map(str, other_cpus)), arguments.load_generator,
-             *content.list_load_arguments(), f"--via={ROUTER_ADDRESS}", f"--router-pid={router.pid}",
-             f"--threads={len(other_cpus)}", *options.split()])
+             *content.list_load_arguments(), f"--via={ROUTER_ADDRESS}",
+             f"--router-pid-file={process_id_path}", f"--threads={len(other_cpus)}", *options.split()])
 
     role_option = f"--as-routers={content.directory}/network.key" if case.has_child_routers else ""
     load = start_load(f"{case.get_load_options(arguments.workers)} {role_option} {arguments.load_options}")
     figures: Figures = {}
+    time.sleep(max(case.warmup_s - case.restart_lead_s, 0))
+    if case.restart_lead_s:
+        router.kill()
+        router.wait()
+        router = start_measured_router()
+        pin_process(router, router_cpus)
+        time.sleep(case.restart_lead_s)
+    initial_pause_counts = read_pause_counts(namespace)
     if case.has_handshake_storm:
-        time.sleep(case.warmup_s)
         storm = read_load_figures(start_load(HANDSHAKE_STORM.get_load_options(arguments.workers)),
                                   expects_data=False)
         figures["storm_p99_connect_s"] = storm.get("p99_connect_s", float("inf"))
     figures |= read_load_figures(load, expects_data=case != HANDSHAKE_STORM)
+    figures |= subtract_figures(read_pause_counts(namespace), initial_pause_counts)
     status = json.loads(run_command(namespace, [content.binary_path, "status", ROUTER_ADDRESS, "--json"]))
     process_text = "".join(Path(f"/proc/{router.pid}/{name}").read_text() for name in ("status", "io"))
     return figures | {"peak_rss_mib": find_number(r"VmHWM:\s*(\d+)", process_text) / 1024,

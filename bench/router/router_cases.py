@@ -9,6 +9,7 @@ class RouterCase:
     clients_per_worker: float = 16
     port_mbps_per_worker: float = 0
     warmup_s: int = 4
+    restart_lead_s: int = 0  # If positive, the router restarts this long before the measurement.
     cache_ratio: float = 1.5  # The memory cache over all contents.
     content_count: int = 1
     size_bytes: int = 0  # Of all contents. 0 is --size-bytes.
@@ -54,6 +55,9 @@ ROUTER_CASES = {
     "release-unlimited-equal": dataclasses.replace(RELEASE_EQUAL, port_mbps_per_worker=0),
     "release-disk": dataclasses.replace(RELEASE, cache_ratio=0.5, has_disk_cache=True),
     "release-cold": dataclasses.replace(RELEASE, is_warm=False),
+    "release-restart": dataclasses.replace(RELEASE, restart_lead_s=10),
+    "release-disk-restart": dataclasses.replace(RELEASE, cache_ratio=0.5, has_disk_cache=True,
+                                                restart_lead_s=10),
     "unshaped": RouterCase(),
     "unshaped-dense": RouterCase("--dense"),
     "same-generation": RouterCase("--pattern same"),

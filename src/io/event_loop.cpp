@@ -10,6 +10,7 @@
 #include "base/prefetch.hpp"
 #include "io/input_moderator.hpp"
 #include "io/overflow_counter.hpp"
+#include "io/pause_counter.hpp"
 #include "io/receive_batch.hpp"
 #include "io/receive_pipeline.hpp"
 #include "io/send_batch.hpp"
@@ -136,9 +137,12 @@ class EventLoop::Implementation final : private DatagramSink {
 
   void handle_input(Node& node, TimePoint deadline) {
     if (receive_threads_) deadline = std::min(deadline, receive_threads_->get_deadline());
-    defer_input(node, deadline);
+    const TimePoint now = get_current_time();
+    pause_counter_.count_iteration(now - wake_time_.value_or(now));
+    defer_input(node, now, deadline);
     const int count = wait_for_epoll(epoll_descriptor_.get(), events_, loop_->begin_wait(deadline));
     throw_if_failed(count, "epoll_pwait2");
+    wake_time_ = get_current_time();
     for (const epoll_event& event : std::span(events_).first(static_cast<size_t>(count)))
       handle_event(node, event.data.u64);
     if (receive_threads_) poll_receive_threads(node, *receive_threads_);
@@ -165,6 +169,7 @@ class EventLoop::Implementation final : private DatagramSink {
     metrics.add_drop_counter("receive_buffer_full", overflow_count);
     metrics.add_drop_counter("send_buffer_full", sent.buffer_full_drops);
     metrics.add_drop_counter("send_error", sent.error_drops);
+    pause_counter_.collect_metrics(metrics);
     connections_.collect_metrics(metrics);
   }
 
@@ -227,9 +232,8 @@ class EventLoop::Implementation final : private DatagramSink {
 
   [[nodiscard]] bool is_blocked() const override { return send_batch_.is_blocked() && !is_socket_stalled_; }
 
-  void defer_input(const Node& node, TimePoint deadline) {
+  void defer_input(const Node& node, TimePoint now, TimePoint deadline) {
     if (std::exchange(has_unread_datagrams_, false)) return;
-    const TimePoint now = get_current_time();
     std::this_thread::sleep_for(input_moderator_.get_delay(now, deadline, node.get_max_input_delay()));
   }
 
@@ -333,6 +337,8 @@ class EventLoop::Implementation final : private DatagramSink {
   ReceiveCounters received_;
   uint64_t threaded_batch_count_ = 0;
   InputModerator input_moderator_;
+  PauseCounter pause_counter_;
+  std::optional<TimePoint> wake_time_;
   TimePoint node_time_;  // The latest time that the node has seen.
   TcpConnections connections_;
   bool has_unread_datagrams_ = false;
