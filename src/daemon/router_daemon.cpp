@@ -23,6 +23,7 @@ constexpr Duration kMemoryLimitCheckInterval = 1s;
 // Worker 0 cannot receive more than this many threads hash. Their queues follow those of the disk cache.
 constexpr size_t kMaxHashThreadCount = 4;
 constexpr size_t kFirstHashQueueIndex = 32;
+constexpr size_t kScheduleQueueIndex = kFirstHashQueueIndex + kMaxHashThreadCount;
 
 // Two threads receive and authenticate more than worker 0 decodes.
 constexpr size_t kMaxReceiveThreadCount = 2;
@@ -114,6 +115,12 @@ RouterOptions make_router_options(const DaemonContext& context) {
   options.faces.member_id = derive_member_id(context.listen_address);
   options.discovery.get_thread_cpu_time = get_thread_cpu_time;
   options.wake_worker = context.wake_worker;
+  options.run_in_background = [&loop = context.loop,
+                               &executor = context.executor](std::function<void()> task) {
+    loop.post_task([&executor, task = std::move(task)](TimePoint /*now*/) {
+      executor.submit_task(kScheduleQueueIndex, task, {});
+    });
+  };
   options.hash_executor.executor = &context.executor;
   for (size_t index = 0; index < std::min(options.worker_count - 1, kMaxHashThreadCount); ++index)
     options.hash_executor.queue_indexes.push_back(kFirstHashQueueIndex + index);

@@ -56,6 +56,7 @@ struct RouterOptions {
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
   ServicePolicy service_policy = ServicePolicy::kOrdered;
+  BackgroundRunner run_in_background;  ///< Optional.
   DiscoveryOptions discovery;
 
   /// Makes the driver call poll() on a worker soon. Any worker's thread calls it. Unused with one worker.

@@ -13,6 +13,9 @@ constexpr Duration kModelLifetime = 30s;
 
 constexpr double kMaxBacklogBytes = 1e18;
 
+/// An update takes up to 1 us per report.
+constexpr size_t kMinBackgroundReportCount = 2000;
+
 }  // namespace
 
 std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t worker_index,
@@ -23,10 +26,12 @@ std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t wor
     table_ = {};
     admission_ = {};
     status_ = {};
+    publish_status();
     return {};
   }
   report_rounds_[worker_index] = get_sample_round(now);
-  if (is_update_due(get_sample_round(now))) update_schedule(now);
+  if (!is_updating_ && is_update_due(get_sample_round(now)))
+    needs_background_update() ? start_background_update(now) : update_schedule(now);
   std::vector<FaceGrant> grants;
   grants.reserve(reports_[worker_index].size());
   for (const FaceReport& report : reports_[worker_index]) grants.push_back(get_grant(report));
@@ -34,8 +39,29 @@ std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t wor
 }
 
 PortStatus PortScheduler::get_status() const {
-  const std::scoped_lock lock(mutex_);
-  return status_;
+  const std::scoped_lock lock(status_mutex_);
+  return published_status_;
+}
+
+void PortScheduler::publish_status() {
+  const std::scoped_lock lock(status_mutex_);
+  published_status_ = status_;
+}
+
+bool PortScheduler::needs_background_update() const {
+  size_t report_count = 0;
+  for (const std::vector<FaceReport>& reports : reports_) report_count += reports.size();
+  return run_in_background_ && report_count >= kMinBackgroundReportCount;
+}
+
+// The last worker of the round then gets the grants of the previous schedule, as all others do.
+void PortScheduler::start_background_update(TimePoint now) {
+  is_updating_ = true;
+  run_in_background_([this, now] {
+    const std::scoped_lock lock(mutex_);
+    update_schedule(now);
+    is_updating_ = false;
+  });
 }
 
 FaceGrant PortScheduler::get_grant(const FaceReport& report) const {
@@ -90,6 +116,7 @@ void PortScheduler::update_schedule(TimePoint now) {
   }
   if (status_.is_full && !was_full) deadlines_.record_equal_rates(now, table_);
   if (status_.is_full) order_consoles(now);
+  publish_status();
 }
 
 void PortScheduler::order_consoles(TimePoint now) {

@@ -1,6 +1,8 @@
 // Decides which consoles of a router are served and which wait. See docs/ordered-service.md.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "ordering/deadline_tracker.hpp"
@@ -22,27 +24,43 @@ struct FaceGrant {
   double rate_limit = INFINITY;  ///< For the goodput, in bytes per second.
 };
 
+/// Runs a task soon on a thread that is no worker, unless the router ends first. Any worker calls it.
+using BackgroundRunner = std::function<void(std::function<void()>)>;
+
 /// Thread-safe: all workers of a router share one.
 class PortScheduler {
  public:
-  PortScheduler(ServicePolicy policy, size_t worker_count)
-      : policy_(policy), reports_(worker_count), report_rounds_(worker_count) {}
+  /// With `run_in_background`, the update for thousands of faces pauses no worker.
+  PortScheduler(ServicePolicy policy, size_t worker_count, BackgroundRunner run_in_background = {})
+      : policy_(policy),
+        run_in_background_(std::move(run_in_background)),
+        reports_(worker_count),
+        report_rounds_(worker_count) {}
 
   /// Replaces the reports of a worker, and returns one grant for each. A worker calls it at the start of each
   /// sample round while it has client faces, and once more after the last one.
   std::vector<FaceGrant> exchange_reports(TimePoint now, size_t worker_index,
                                           std::vector<FaceReport> reports);
 
+  /// Returns whether exchange_reports() would wait for an update in the background.
+  [[nodiscard]] bool is_updating() const { return is_updating_; }
   [[nodiscard]] PortStatus get_status() const;
 
  private:
   [[nodiscard]] bool is_update_due(int64_t round) const;
+  [[nodiscard]] bool needs_background_update() const;
+  void start_background_update(TimePoint now);
+  void publish_status();
   void update_schedule(TimePoint now);
   void order_consoles(TimePoint now);
   [[nodiscard]] FaceGrant get_grant(const FaceReport& report) const;
 
   ServicePolicy policy_;
-  mutable std::mutex mutex_;
+  BackgroundRunner run_in_background_;
+  std::atomic<bool> is_updating_ = false;
+  mutable std::mutex status_mutex_;
+  PortStatus published_status_;
+  std::mutex mutex_;                              // For all members below.
   std::vector<std::vector<FaceReport>> reports_;  // By worker, like `report_rounds_`.
   std::vector<int64_t> report_rounds_;
   ConsoleTable table_;

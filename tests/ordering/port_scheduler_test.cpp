@@ -144,6 +144,25 @@ TEST(PortSchedulerTest, OrdersASaturatedCpuWhoseRateVaries) {
   EXPECT_LT(result.max_stretch, 1.1);
 }
 
+TEST(PortSchedulerTest, UpdatesTheScheduleOfThousandsInTheBackground) {
+  constexpr size_t kReportCount = 3000;
+  std::vector<std::function<void()>> tasks;
+  PortScheduler scheduler(ServicePolicy::kOrdered, 1,
+                          [&](std::function<void()> task) { tasks.push_back(std::move(task)); });
+  std::vector<FaceReport> reports;
+  reports.reserve(kReportCount);
+  for (size_t index = 0; index < kReportCount; ++index)
+    reports.push_back(make_report({.link_rate = 1e6}, index, 0));
+  EXPECT_EQ(scheduler.exchange_reports(TimePoint(1s), 0, reports).size(), kReportCount);
+  scheduler.exchange_reports(TimePoint(2s), 0, reports);
+  ASSERT_EQ(tasks.size(), 1);
+  EXPECT_TRUE(scheduler.is_updating());
+  EXPECT_EQ(scheduler.get_status().console_count, 0);
+  tasks.front()();
+  EXPECT_FALSE(scheduler.is_updating());
+  EXPECT_EQ(scheduler.get_status().console_count, kReportCount);
+}
+
 TEST(PortSchedulerTest, LeavesFullLinksAlone) {
   EXPECT_EQ(compare_policies(make_crowd(), [](double) { return 100 * kPortRate; }).max_stretch, 1);
 }
