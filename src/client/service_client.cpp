@@ -138,6 +138,7 @@ void ServiceClient::declare_path(TimePoint now, const PathCapacity& path, Servic
 }
 
 void ServiceClient::declare_face(TimePoint now, FaceId face_id, ServiceDemand demand) {
+  MessageUrgency urgency = MessageUrgency::kCritical;
   if (const auto entry = declarations_.find(face_id); entry != declarations_.end()) {
     const Declaration& previous = entry->second;
     demand.is_path_idle = previous.is_path_idle;
@@ -147,6 +148,8 @@ void ServiceClient::declare_face(TimePoint now, FaceId face_id, ServiceDemand de
       interval = kMinDemandInterval;
     } else if (demand.remaining_bytes == 0) {
       return;
+    } else {
+      urgency = MessageUrgency::kRoutine;
     }
     if (now < previous.send_time + interval) return;
   } else if (demand.remaining_bytes == 0) {
@@ -155,7 +158,7 @@ void ServiceClient::declare_face(TimePoint now, FaceId face_id, ServiceDemand de
   Declaration& declaration = declarations_[face_id];
   declaration.demand = demand;
   declaration.send_time = now;
-  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(demand));
+  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(demand), urgency);
 }
 
 }  // namespace rankcast

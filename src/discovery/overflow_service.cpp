@@ -126,7 +126,8 @@ void OverflowService::send_notice(FaceId face_id, Client& client, Overload overl
   if (std::exchange(client.notice, notice) == notice && !offer) return;
   notice.offer = offer;
   offer_count_ += offer ? 1 : 0;
-  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(notice));
+  faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(notice),
+                       MessageUrgency::kRoutine);
 }
 
 void OverflowService::collect_metrics(MetricList& metrics) const {

@@ -60,7 +60,7 @@ TimePoint ReferralService::poll(TimePoint now) {
   if (faces_->get_options().worker_index == 0) router_->load_meter.update_overload(now);
   const bool is_draining = router_->load_meter.get_load() == RouterLoad::kDraining;
   if (std::exchange(was_draining_, is_draining) != is_draining) {
-    for (const auto& [face_id, sent_bytes] : client_sent_bytes_)
+    for (const FaceId face_id : client_faces_)
       send_referral(face_id,
                     make_referral(now, *router_, faces_->find_face(face_id)->path.remote.ip, random_));
   }
@@ -68,11 +68,8 @@ TimePoint ReferralService::poll(TimePoint now) {
 }
 
 WorkerLoad ReferralService::measure_load(TimePoint now) {
-  uint64_t egress_bytes = 0;
-  for (auto& [face_id, sent_bytes] : client_sent_bytes_) {
-    const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
-    egress_bytes += total_bytes - std::exchange(sent_bytes, total_bytes);
-  }
+  const uint64_t total_bytes = faces_->get_client_ip_bytes_sent();
+  const uint64_t egress_bytes = total_bytes - std::exchange(sent_bytes_, total_bytes);
   const auto& get_cpu_time = router_->options.get_thread_cpu_time;
   const Duration cpu_time = get_cpu_time ? get_cpu_time() : Duration{};
   const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
@@ -85,7 +82,7 @@ WorkerLoad ReferralService::measure_load(TimePoint now) {
 void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kClient) return;
-  client_sent_bytes_[face_id] = 0;
+  client_faces_.insert(face_id);
   router_->load_meter.add_client();
   Referral referral = make_referral(now, *router_, face.path.remote.ip, random_);
   // The handshake has already decided to keep such a client.
@@ -94,7 +91,7 @@ void ReferralService::handle_face_up(TimePoint now, FaceId face_id) {
 }
 
 void ReferralService::handle_face_down(TimePoint /*now*/, FaceId face_id) {
-  if (client_sent_bytes_.erase(face_id) > 0) router_->load_meter.remove_client();
+  if (client_faces_.erase(face_id) > 0) router_->load_meter.remove_client();
 }
 
 std::optional<Bytes> ReferralService::make_redirect(TimePoint now, const IpAddress& client_ip) {

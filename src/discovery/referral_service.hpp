@@ -1,6 +1,8 @@
 // Gives each client of one router worker a referral, and measures the worker's load.
 #pragma once
 
+#include <set>
+
 #include "discovery/router_discovery.hpp"
 #include "face/face_table.hpp"
 
@@ -30,7 +32,8 @@ class ReferralService final : private FaceListener {
   FaceTable* faces_;
   RouterDiscovery* router_;
   Random random_;
-  std::map<FaceId, uint64_t> client_sent_bytes_;  ///< IP bytes, at the last sample.
+  std::set<FaceId> client_faces_;
+  uint64_t sent_bytes_ = 0;  ///< IP bytes to clients, at the last sample.
   TimePoint sample_time_;
   TimePoint next_sample_time_ = TimePoint::min();
   Duration cpu_time_{};

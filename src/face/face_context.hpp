@@ -38,6 +38,8 @@ struct FaceContext {
     info.bytes_sent += size_bytes * count;
     info.packets_sent += count;
     counters.bytes_sent += size_bytes * count;
+    if (info.is_incoming_client())
+      counters.client_ip_bytes_sent += (size_bytes + get_ip_header_bytes(info.path)) * count;
   }
 
   /// Returns whether either end of the face is a client.

@@ -30,6 +30,7 @@ inline constexpr size_t kFaceDropReasonCount = static_cast<size_t>(FaceDropReaso
 struct FaceCounters {
   uint64_t bytes_received = 0;
   uint64_t bytes_sent = 0;
+  uint64_t client_ip_bytes_sent = 0;
   uint64_t slices_sent = 0;
   uint64_t repair_slices_sent = 0;
   uint64_t slices_lost = 0;

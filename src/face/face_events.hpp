@@ -16,6 +16,12 @@ enum class FaceState : uint8_t {
   kSilent,  ///< No response for a few round trips. The session, its requests and its messages are intact.
 };
 
+/// What the loss of a message's packet costs.
+enum class MessageUrgency : uint8_t {
+  kCritical,  ///< A fetch waits for the message, so a session with a client repeats it at once.
+  kRoutine,   ///< The message can wait for a retransmission timeout.
+};
+
 class FaceListener {
  public:
   virtual ~FaceListener() = default;

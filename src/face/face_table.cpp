@@ -302,6 +302,9 @@ const FaceInfo* FaceTable::find_face(FaceId face_id) const {
 
 std::vector<FaceId> FaceTable::list_faces() const { return implementation_->registry.list_faces(); }
 uint64_t FaceTable::get_change_count() const { return implementation_->context.face_change_count; }
+uint64_t FaceTable::get_client_ip_bytes_sent() const {
+  return implementation_->context.counters.client_ip_bytes_sent;
+}
 const FaceTableOptions& FaceTable::get_options() const { return implementation_->context.options; }
 
 void FaceTable::collect_metrics(MetricList& metrics) const {
@@ -321,7 +324,8 @@ void FaceTable::collect_metrics(MetricList& metrics) const {
                     unresponsive_count);
 }
 
-void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan message) {
+void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan message,
+                             MessageUrgency urgency) {
   // Peers and stored records determine the size of some messages, so an excess must not end the process.
   if (message.size() > kMaxMessageBytes) {
     log_message(LogLevel::kWarning, "dropped an outgoing message of {} bytes; the limit is {}",
@@ -329,7 +333,7 @@ void FaceTable::send_message(FaceId face_id, MessageChannel channel, ByteSpan me
     return;
   }
   if (Session* session = implementation_->activate_session(face_id))
-    session->get_transport().send_message(implementation_->now, channel, message);
+    session->get_transport().send_message(implementation_->now, channel, message, urgency);
 }
 
 size_t FaceTable::get_message_backlog(FaceId face_id) const {

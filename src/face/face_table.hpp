@@ -80,12 +80,16 @@ class FaceTable final : public Node {
 
   /// Rises whenever a face is added or removed, or changes its FaceInfo::state.
   [[nodiscard]] uint64_t get_change_count() const;
+
+  /// Returns the total for all incoming client faces, removed ones included.
+  [[nodiscard]] uint64_t get_client_ip_bytes_sent() const;
   [[nodiscard]] const FaceTableOptions& get_options() const;
   void collect_metrics(MetricList& metrics) const;
 
   /// Queues a reliable message. It does nothing on a face without a session. A session whose backlog exceeds
   /// 128 KiB (client) or 64 MiB (authenticated) is ended.
-  void send_message(FaceId face_id, MessageChannel channel, ByteSpan message);
+  void send_message(FaceId face_id, MessageChannel channel, ByteSpan message,
+                    MessageUrgency urgency = MessageUrgency::kCritical);
 
   /// Returns the bytes of messages that the neighbor has not acknowledged.
   [[nodiscard]] size_t get_message_backlog(FaceId face_id) const;

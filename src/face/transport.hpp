@@ -51,7 +51,8 @@ class Transport {
 
   /// Queues a frame of at most kMaxFrameBytes. Queued messages do not delay it.
   virtual void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) = 0;
-  virtual void send_message(TimePoint now, MessageChannel channel, ByteSpan message) = 0;
+  virtual void send_message(TimePoint now, MessageChannel channel, ByteSpan message,
+                            MessageUrgency urgency) = 0;
 
   /// Limits the rate at which the neighbor sends slices. nullopt removes the limit.
   virtual void set_receive_rate_limit(std::optional<double> rate_pps) = 0;

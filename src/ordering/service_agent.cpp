@@ -32,6 +32,8 @@ constexpr size_t kIdleCheckCount = 128;
 /// Fewer consoles rarely saturate a core, so a high load is more likely a stall of the host.
 constexpr size_t kMinSaturatingFaceCount = 100;
 
+constexpr Duration kUpdateRetryInterval = 5ms;
+
 TimePoint get_next_report_time(TimePoint now) {
   return TimePoint((get_sample_round(now) + 1) * kPortSampleInterval);
 }
@@ -93,6 +95,7 @@ void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel 
 
 TimePoint ServiceAgent::poll(TimePoint now) {
   if (now < next_report_time_) return next_report_time_;
+  if (scheduler_->is_updating()) return now + kUpdateRetryInterval;
   update_idle_faces();
   std::vector<FaceReport> reports;
   reports.reserve(clients_.size());
@@ -159,10 +162,12 @@ void ServiceAgent::update_status(TimePoint now, FaceId face_id, Client& client, 
   if (status.state == client.status.state && !has_new_estimate && !has_higher_rate) return;
   const bool ends_wait =
       client.status.state == ServiceState::kWaiting && status.state != ServiceState::kWaiting;
-  if (!ends_wait && !has_higher_rate) status.start_rate_bps = 0;
+  const bool raises_rate = ends_wait || has_higher_rate;
+  if (!raises_rate) status.start_rate_bps = 0;
   client.status = status;
   client.status_time = now;
-  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(status));
+  faces_->send_message(face_id, MessageChannel::kService, encode_service_message(status),
+                       raises_rate ? MessageUrgency::kCritical : MessageUrgency::kRoutine);
 }
 
 }  // namespace rankcast

@@ -33,7 +33,8 @@ void FetchReporter::send_report(TimePoint now, std::span<const FaceId> face_ids,
       face_bytes_, {}, [&](const auto& item) { return item.second - previous_bytes[item.first]; });
   for (const auto& [face_id, bytes] : face_bytes_) {
     const FetchReport report{content_id, phase, static_cast<uint64_t>(rate_bps), face_id == primary->first};
-    faces_->send_message(face_id, MessageChannel::kRollout, encode_rollout_message(report));
+    faces_->send_message(face_id, MessageChannel::kRollout, encode_rollout_message(report),
+                         is_final ? MessageUrgency::kCritical : MessageUrgency::kRoutine);
   }
 }
 

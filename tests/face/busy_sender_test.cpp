@@ -73,6 +73,16 @@ class BusySenderTest : public FaceTest {
     return driver.task_count;
   }
 
+  /// Returns the packets that a router sends for one message to an idle client.
+  uint64_t count_message_packets(MessageUrgency urgency) {
+    const uint64_t initial_count = responder_->get_info().packets_sent;
+    const size_t message_count = initiator_->messages.size();
+    responder_->faces.send_message(responder_->face_id, MessageChannel::kService, Bytes(10), urgency);
+    network_.run_until([] { return false; }, 200ms);
+    EXPECT_EQ(initiator_->messages.size(), message_count + 1);
+    return responder_->get_info().packets_sent - initial_count;
+  }
+
   uint8_t max_burst_packets_ = 0;
 
  private:
@@ -92,6 +102,19 @@ TEST_F(BusySenderTest, QueuedDataForARouterKeepsItsOrderAndItsTags) {
 TEST_F(BusySenderTest, ClientAllowsLongerBurstsAndUsesNoQueue) {
   EXPECT_EQ(transfer_generations(Role::kClient), 0);
   EXPECT_GT(max_burst_packets_, 0);
+}
+
+TEST_F(BusySenderTest, RoutineMessageIsNotRepeated) {
+  start_nodes(Role::kClient, testbed::make_symmetric_link(1000, 20ms));
+  SlowDriver driver(responder_->faces);
+  network_.stop_node(responder_host_);
+  network_.start_node(responder_host_, driver);
+  request_generations(400);
+  ASSERT_TRUE(wait_for_generations(400, 10s));
+  network_.run_until([] { return false; }, 50ms);
+  EXPECT_EQ(count_message_packets(MessageUrgency::kRoutine), 1);
+  EXPECT_GE(count_message_packets(MessageUrgency::kCritical), 3);
+  network_.stop_node(responder_host_);
 }
 
 TEST(BusySegmentationTest, OnlyManyLostBurstsDisableTheOffload) {

@@ -127,7 +127,8 @@ void TcpTransport::send_frame(TimePoint now, ByteSpan frame, FrameUrgency /*urge
   check_backlog(sender_.get_control_backlog());
 }
 
-void TcpTransport::send_message(TimePoint /*now*/, MessageChannel channel, ByteSpan message) {
+void TcpTransport::send_message(TimePoint /*now*/, MessageChannel channel, ByteSpan message,
+                                MessageUrgency /*urgency*/) {
   if (has_ended_) return;
   sender_.queue_message(channel, message);
   check_backlog(sender_.get_message_backlog());

@@ -28,7 +28,7 @@ class TcpTransport final : public Transport {
   void handle_probe_datagram(TimePoint now, ByteSpan datagram);
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
-  void send_message(TimePoint now, MessageChannel channel, ByteSpan message) override;
+  void send_message(TimePoint now, MessageChannel channel, ByteSpan message, MessageUrgency urgency) override;
   void set_receive_rate_limit(std::optional<double> rate_pps) override {
     feedback_writer_.set_rate_limit(rate_pps);
   }

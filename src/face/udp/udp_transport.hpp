@@ -31,7 +31,7 @@ class UdpTransport final : public Transport {
   void prefetch_runs() const { state_.sender.prefetch_runs(); }
 
   void send_frame(TimePoint now, ByteSpan frame, FrameUrgency urgency) override;
-  void send_message(TimePoint now, MessageChannel channel, ByteSpan message) override;
+  void send_message(TimePoint now, MessageChannel channel, ByteSpan message, MessageUrgency urgency) override;
   void set_receive_rate_limit(std::optional<double> rate_pps) override {
     get_receiver().set_rate_limit(rate_pps);
   }
