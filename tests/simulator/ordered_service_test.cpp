@@ -14,6 +14,7 @@ struct CrowdKeys {
   std::string_view faults;
   std::string_view expected_result = "success";
   int router_count = 1;
+  PayloadMode payload_mode = PayloadMode::kOmitted;
 };
 
 /// 16 consoles offer 8 times the rate of one port. With equal shares, all finish after about 35 s.
@@ -40,7 +41,7 @@ access = {{downlink_mbps = 10, uplink_mbps = 10, rtt_ms = [10, 50], loss_rate = 
 )",
                                    get_test_seed(), keys.run, keys.content, keys.faults, keys.expected_result,
                                    keys.router_count, 20 / keys.router_count),
-                       {.payload_mode = PayloadMode::kOmitted});
+                       {.payload_mode = keys.payload_mode});
 }
 
 double get_mean_time_s(const SimulatedRun& run) {
@@ -84,6 +85,15 @@ SEEDED_TEST(OrderedServiceTest, WaitingConsolesLeaveADeadRouter) {
       {.faults = R"({action = "crash", group = "edge", indices = [0], at_s = 12})", .router_count = 2});
   assert_fetches_succeed(run, "fair_stretch");
   EXPECT_LT(run.get_metric("fair_stretch"), 1.25);
+}
+
+SEEDED_TEST(OrderedServiceTest, WaitOutlastsTheTimeoutBesideACorruptingRouter) {
+  const SimulatedRun run = simulate_crowd(
+      {.run = "unavailable_timeout_s = 8",
+       .faults = R"({action = "corrupt_payload", group = "edge", indices = [0], probability = 1, at_s = 5})",
+       .router_count = 2,
+       .payload_mode = PayloadMode::kIncluded});
+  assert_fetches_succeed(run, "fair_stretch");
 }
 
 }  // namespace
