@@ -17,7 +17,7 @@ A console read in ascending order, and split each generation among its routers i
 A scarce router sends two sets, cached and pending. A console has one cursor per scarce router, and takes whole generations:
 cached, then pending, then the next one at the cursor. [docs/forwarding.md](../docs/forwarding.md#which-generation-is-next) has the rules.
 
-**No scheduler is needed at the router.** The cursor follows the hits, so a console leaves a run of its own as soon as it can share another. A run that some
+**No scheduler is needed at the router.** The cursor follows the hits (misses [now follow](scarce-crowds.md#four-thin-uplinks-and-24-consoles) the router's latest one), so a console leaves a run of its own as soon as it can share another. A run that some
 console does not need loses its readers to one that all need. After a cold restart that is the run of the console which is nearest to its end, which is
 the optimal order. The router learns nothing but Interests.
 

@@ -55,7 +55,39 @@ Later, consoles with a full link have only some routers open, and miss at one wh
 
 On six seeds the means were 1.54 without a change, 1.52 for the third row and 1.49 for the last, which is within the noise, so we kept none.
 When consoles with full links also opened all routers, and all kept 40% fewer misses, four seeds reached 1.33 to 1.39, but the other two 1.64 and over 1.69. So incomplete views are not the only cause.
-We have not tried a router that proposes the next miss itself.
+
+We then classified each second copy in a trace of all Interests. Of 276 generations per 3 s, about 100 were second copies:
+
+| Share | The console that caused it |
+|---|---|
+| Half | It had closed the router that held the generation, often for 8 s as "congested" although that only waited for its uplink |
+| A quarter | It had that router open. But the router listed only runs of four, or the request had moved from a face that a handover had slowed |
+| A fifth | It started a new run just ahead of another router's |
+
+Each row adds to the one before. The cells are the worst console above 150 Mbit/s.
+
+| Change | Seeds 1 to 4 |
+|---|---|
+| None | 1.48, 1.71, 1.62, 1.53 |
+| The router states its latest miss, and consoles continue from there | 1.68, 1.61, 1.58, 1.77 |
+| A path keeps the routers whose only scarcity is the uplink | 1.33, over 1.61, 1.42, 1.41 |
+| A stuck request does not move to a scarce router that lacks it; a new run avoids the next block of each other run | 1.32, 1.35, 1.39, over 1.38 |
+| **A router that evicts nothing lists single generations** | 1.22, 1.24, 1.25, 1.37 |
+
+We had expected the first change to do it alone. In seed 2 of the third row, one console's face had nearly no rate, and 227 of its cache hits moved to routers that lacked them.
+
+| All changes, except | Seeds 5 to 8 |
+|---|---|
+| None | 1.33, 1.22, 1.32, 1.24 |
+| Keeping the routers | 1.47, 1.52, over 1.6, 1.35 |
+| The latest miss | 1.28, 1.32, 1.30, 1.32 |
+| Avoiding the next blocks | 1.40, 1.30, 1.33, 1.29 |
+| Sending repairs only to routers that have the generation (removed) | 1.29, 1.30, 1.30, 1.27 |
+| Holding a stated miss for 0.4 s against other runs (removed) | 1.24, 1.26, 1.23, 1.24 |
+
+The final rules reach 1.25 to 1.30 on seeds 9 to 12. Half of the rest is the first 3 s, in which all routers fetch the start of the content.
+A path does not keep routers whose cache is scarce, because in a large release that is every router, and each console would hold four sessions.
+A scaled copy with 8 to 12 consoles hardly shows the fault, so the test `thin_uplinks_do_not_add_up` has the full size.
 
 ## The caches of a site without peer links
 

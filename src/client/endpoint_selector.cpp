@@ -202,7 +202,8 @@ void EndpointSelector::close_congested_endpoints(TimePoint now) {
     const FaceMeasurement& face = endpoint->face;
     // The requests of a slow path stay with the draining router for seconds, so its replacement idles.
     const bool is_replacement = can_replace(*endpoint, main_endpoint);
-    const bool adds_uplink = adds_uplinks && (is_upstream_bound(endpoint) || face.status.is_waiting);
+    const bool adds_uplink = face.status.has_scarce_uplink ||
+                             (adds_uplinks && (is_upstream_bound(endpoint) || face.status.is_waiting));
     if ((round.get_goodput_pps(*endpoint) < min_pps && !is_replacement && !adds_uplink) ||
         is_loss_heavy(face.round_lost_count, face.round_slice_count))
       close_endpoint(now, *endpoint,
@@ -436,6 +437,11 @@ void EndpointSelector::start_handover(TimePoint now, const Endpoints& open, cons
     return std::tuple(endpoint->get_tier(), is_clearly_longer(get_rtt(endpoint), min_rtt), !has_returned,
                       -round.get_goodput_pps(*endpoint));
   });
+  // The other routers would fetch second copies of what this one has.
+  if (!is_fallback && leaving->face.status.has_scarce_uplink) {
+    schedule_cycle(2 * cycle_interval_);
+    return;
+  }
   table_->set_state(now, *leaving, EndpointState::kLeaving);
   // TCP delivers in bursts, and a reference above the rate of the link would leave no headroom.
   step_ = {.reference_pps = is_fallback ? round.sustained_pps : round.goodput_pps,

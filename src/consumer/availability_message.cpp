@@ -15,6 +15,7 @@ Bytes encode_availability_message(const AvailabilityMessage& message) {
     field_writer.write_varint(
         static_cast<uint64_t>(std::min(message.upstream_latency, kMaxUpstreamLatency) / 1ms));
     field_writer.write_varint(message.upstream_rate_pps);
+    field_writer.write_varint(message.is_cache_scarce ? 1 : 0);
     write_generation_set(field_writer, message.cached);
     write_generation_set(field_writer, message.pending);
     write_generation_set(field_writer, message.upstream);
@@ -36,6 +37,7 @@ std::optional<AvailabilityMessage> parse_availability_message(ByteSpan bytes) {
     if (message.kind != Kind::kAvailability) return;
     message.upstream_latency = field_reader.read_varint<uint16_t>(kMaxUpstreamLatency / 1ms) * 1ms;
     message.upstream_rate_pps = field_reader.read_varint<uint32_t>();
+    message.is_cache_scarce = field_reader.read_varint<uint8_t>(1) == 1;
     for (GenerationSet* generations : {&message.cached, &message.pending, &message.upstream}) {
       *generations = read_generation_set(field_reader, UINT32_MAX);
       if (generations->get_ranges().size() > kMaxAvailableRangeCount) field_reader.set_invalid();

@@ -17,13 +17,14 @@ struct AvailabilityMessage {
     kRouterQuery,   ///< A kQuery of a router. It selects a parent, so any saturated one states what it has.
   };
 
-  GenerationKey key;
+  GenerationKey key;  ///< In a kAvailability, the index follows the latest miss.
   Kind kind = Kind::kPosition;
   GenerationSet cached;
   GenerationSet pending;        ///< Other consoles have requested them.
   GenerationSet upstream;       ///< The best misses: a scarce parent has them, or is fetching them.
   Duration upstream_latency{};  ///< Of a miss, without the router's own queue. Whole milliseconds.
   uint32_t upstream_rate_pps = 0;
+  bool is_cache_scarce = false;  ///< Otherwise only the uplink is.
   bool operator==(const AvailabilityMessage&) const = default;
 };
 

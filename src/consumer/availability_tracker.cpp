@@ -60,6 +60,8 @@ void AvailabilityTracker::handle_message(TimePoint now, FaceId face_id, MessageC
   if (content == nullptr || !content->sources.contains(face_id)) return;
   ContentSource& source = content->sources.at(face_id);
   source.next_query_time = now + kQueryInterval;
+  source.miss_index = message->key.index;
+  source.is_cache_scarce = message->is_cache_scarce;
   source.upstream_latency = message->upstream_latency;
   source.upstream_rate_pps = message->upstream_rate_pps;
   if (message->kind == Kind::kAvailability) {

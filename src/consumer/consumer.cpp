@@ -380,6 +380,9 @@ std::shared_ptr<const Generation> Consumer::find_hash_page(const GenerationKey& 
 NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
   const NextHop* hop = implementation_->tables_.hops.find_hop(face_id);
   if (hop == nullptr) return {};
+  const auto has_scarce_uplink = [face_id](const ContentFetch& content) {
+    return content.find_available_set(face_id) != nullptr && !content.sources.at(face_id).is_cache_scarce;
+  };
   return {hop->last_nack_reason,
           hop->is_quarantined(implementation_->last_poll_time_),
           hop->innovative_slice_count,
@@ -387,7 +390,9 @@ NextHopStatus Consumer::get_next_hop_status(FaceId face_id) const {
           hop->last_innovative_slice_time,
           hop->request_count > 0,
           hop->is_up && hop->request_count > 0 && hop->waiting_count == hop->request_count,
-          hop->mean_wait};
+          hop->mean_wait,
+          std::ranges::any_of(std::views::values(implementation_->tables_.fetches.get_contents()),
+                              has_scarce_uplink)};
 }
 
 const ConsumerCounters& Consumer::get_counters() const { return implementation_->tables_.counters; }

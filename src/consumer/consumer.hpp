@@ -93,8 +93,9 @@ struct NextHopStatus {
   uint64_t dependent_slice_count = 0;  ///< Requested slices that added no rank.
   TimePoint last_innovative_slice_time = TimePoint::min();
   bool has_requests = false;
-  bool is_waiting = false;  ///< It has requests, and has reported that each waits for its upstream.
-  Duration mean_wait{};     ///< How long requests have recently waited for its upstream.
+  bool is_waiting = false;         ///< It has requests, and has reported that each waits for its upstream.
+  Duration mean_wait{};            ///< How long requests have recently waited for its upstream.
+  bool has_scarce_uplink = false;  ///< It lists its generations, although its cache could hold all.
 };
 
 /// The state of all next hops of one content.

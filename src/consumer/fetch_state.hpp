@@ -288,10 +288,12 @@ inline GenerationIndex find_cyclic_member(const GenerationSet& generations, Gene
 struct ContentSource {
   /// Set while the hop is scarce: any other generation costs it upstream traffic that it cannot spare.
   std::optional<GenerationSet> available;
-  GenerationSet cached;    ///< The part of `available` that it does not wait for.
-  GenerationSet upstream;  ///< What its own scarce parents have.
+  GenerationSet cached;            ///< The part of `available` that it does not wait for.
+  GenerationSet upstream;          ///< What its own scarce parents have.
+  GenerationIndex miss_index = 0;  ///< Follows its latest miss, for any console.
   Duration upstream_latency{};
   double upstream_rate_pps = 0;
+  bool is_cache_scarce = false;
   TimePoint next_query_time;  ///< kNoDeadline while a query has no answer.
 
   /// Follows the generation that was last requested from the hop while any hop was scarce.

@@ -25,6 +25,7 @@ struct Stream {
   HopList hops;
   const GenerationSet* available = nullptr;
   GenerationIndex cursor = 0;
+  GenerationIndex miss_index = 0;  ///< Where its misses continue.
   size_t request_count = 0;
 };
 
@@ -34,9 +35,11 @@ std::vector<Stream> list_streams(ContentFetch& content, HopSpan hops) {
     const GenerationSet* available = content.find_available_set(hop->face_id);
     auto stream = std::ranges::find(streams, available, &Stream::available);
     if (stream == streams.end()) {
-      stream = streams.insert(
-          stream,
-          {.available = available, .cursor = content.sources[hop->face_id].cursor.value_or(content.cursor)});
+      const ContentSource& source = content.sources[hop->face_id];
+      const GenerationIndex cursor = source.cursor.value_or(content.cursor);
+      stream = streams.insert(stream, {.available = available,
+                                       .cursor = cursor,
+                                       .miss_index = available != nullptr ? source.miss_index : cursor});
     }
     stream->hops.push_back(hop);
     stream->request_count += hop->request_count;
@@ -44,9 +47,16 @@ std::vector<Stream> list_streams(ContentFetch& content, HopSpan hops) {
   return streams;
 }
 
-GenerationIndex select_run_start(const ContentFetch& content, const GenerationSet& candidates,
-                                 NodeId node_id) {
+GenerationIndex select_run_start(const ContentFetch& content, std::span<const Stream> streams,
+                                 GenerationSet candidates, NodeId node_id) {
   const GenerationIndex stride = (content.layout.get_data_generation_count() / kRunStartCount) + 1;
+  // The streams reach these generations before the consoles have seen the new run.
+  GenerationSet imminent;
+  for (const Stream& stream : streams) {
+    const GenerationIndex index = find_cyclic_member(candidates, stream.miss_index);
+    imminent.add_range({index, index + stride});
+  }
+  if (!imminent.contains_set(candidates)) candidates = candidates.subtract_set(imminent);
   std::pair<uint64_t, GenerationIndex> best{};
   for (std::optional<GenerationIndex> index = candidates.find_next_member(0); index;
        index = candidates.find_next_member(((*index / stride) + 1) * stride)) {
@@ -69,12 +79,14 @@ GenerationIndex select_miss(const ContentFetch& content, std::span<const Stream>
           candidates.intersect_set(content.sources.at(stream.hops.front()->face_id).upstream);
       !upstream.is_empty())
     candidates = std::move(upstream);
-  const GenerationIndex index = find_cyclic_member(candidates, stream.cursor);
-  const bool meets_other_stream =
-      index != stream.cursor && std::ranges::any_of(streams, [&](const Stream& other) {
-        return &other != &stream && find_cyclic_member(candidates, other.cursor) == index;
-      });
-  return meets_other_stream ? select_run_start(content, candidates, stream.hops.front()->node_id) : index;
+  const GenerationIndex index = find_cyclic_member(candidates, stream.miss_index);
+  const auto get_lag = [index](const Stream& other) {
+    return std::pair(index - other.miss_index, other.hops.front()->node_id);
+  };
+  const bool has_caught_up = std::ranges::any_of(streams, [&](const Stream& other) {
+    return get_lag(other) < get_lag(stream) && find_cyclic_member(candidates, other.miss_index) == index;
+  });
+  return has_caught_up ? select_run_start(content, streams, candidates, stream.hops.front()->node_id) : index;
 }
 
 // Returns the outstanding slices up to which the hop gets misses. The window of the link would queue seconds
@@ -90,8 +102,8 @@ double update_miss_window(TimePoint now, ContentSource& source, const NextHop& h
   return source.recent_slice_count + kMinMissWindowSlices;
 }
 
-// The cursor follows the hits. A console therefore abandons a run of its own for one that it can share, and
-// the run that the most consoles lack survives.
+// A console continues the router's latest miss unless it knows a better one. It therefore abandons a run of
+// its own for one that it can share, and the run that the most consoles lack survives.
 std::optional<GenerationIndex> select_index(TimePoint now, ContentFetch& content,
                                             std::span<const Stream> streams, const Stream& stream) {
   if (stream.available == nullptr) return select_miss(content, streams, stream);

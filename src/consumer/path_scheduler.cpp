@@ -60,8 +60,9 @@ std::optional<Duration> estimate_start_after_move(TimePoint now, const Outstandi
   const NextHop& source = *request.hop;
   // A scarce target would spend its upstream on a second copy, for a generation that nothing waits for yet.
   const ContentFetch& content = *request.fetch->content;
-  if (!is_stuck && !content.unordered_generations.is_empty() &&
-      content.find_available_set(target.face_id) != nullptr &&
+  const GenerationSet* available = content.find_available_set(target.face_id);
+  if (available != nullptr && !(is_stuck && available->contains(request.fetch->key.index)) &&
+      !content.unordered_generations.is_empty() &&
       request.get_wait(now) < kMaxLinkQueueTime + target.get_latency())
     return std::nullopt;
   if (request.state == OutstandingRequest::State::kWaiting) {

@@ -21,7 +21,8 @@ constexpr double kMinUsedFraction = 0.85;
 /// Each further console makes that less likely.
 constexpr size_t kMinDivergenceScore = 8;
 
-/// A shorter run would cost a hard disk more time for the seek than for the write.
+/// A shorter run would cost a hard disk more time for the seek than for the write. Without evictions such
+/// runs are rare, and other routers would fetch them again.
 constexpr GenerationIndex kMinRunLength = 4;
 
 GenerationSet select_long_ranges(const GenerationSet& generations, GenerationIndex min_length) {
@@ -132,7 +133,7 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
   auto& [content_id, content] = *item;
   if (now >= content.answer_expiry_time) {
     content.cached = context_->list_cached_generations(content_id);
-    content.answer = make_answer(content_id, content.cached);
+    content.answer = make_answer(content_id, content);
     content.answer_expiry_time = now + kAnswerLifetime;
   }
   if (message->kind == Kind::kQuery) return encode_availability_message(content.answer);
@@ -163,15 +164,17 @@ bool AvailabilityService::is_cache_scarce() const {
 }
 
 AvailabilityMessage AvailabilityService::make_answer(const ContentId& content_id,
-                                                     const GenerationSet& cached) const {
+                                                     const Content& content) const {
   const UpstreamStatus upstream = consumer_->get_upstream_status(content_id);
-  return {.key = {content_id, 0},
+  const bool is_evicting = is_cache_scarce();
+  return {.key = {content_id, content.missed_indexes.back() + 1},
           .kind = AvailabilityMessage::Kind::kAvailability,
-          .cached = select_long_ranges(cached, kMinRunLength),
+          .cached = select_long_ranges(content.cached, is_evicting ? kMinRunLength : 1),
           .pending = select_long_ranges(list_pending_generations(*pit_, content_id), 1),
           .upstream = select_long_ranges(consumer_->list_upstream_generations(content_id), 1),
           .upstream_latency = upstream.max_latency,
-          .upstream_rate_pps = static_cast<uint32_t>(std::min<double>(upstream.rate_pps, UINT32_MAX))};
+          .upstream_rate_pps = static_cast<uint32_t>(std::min<double>(upstream.rate_pps, UINT32_MAX)),
+          .is_cache_scarce = is_evicting};
 }
 
 std::optional<Bytes> AvailabilityService::propose_position(const GenerationKey& start,

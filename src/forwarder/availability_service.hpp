@@ -63,8 +63,7 @@ class AvailabilityService {
 
   /// Returns whether the answer to `query` has the sets.
   bool evaluate_query(TimePoint now, const AvailabilityMessage& query, Content& content);
-  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id,
-                                                const GenerationSet& cached) const;
+  [[nodiscard]] AvailabilityMessage make_answer(const ContentId& content_id, const Content& content) const;
   [[nodiscard]] std::optional<Bytes> propose_position(const GenerationKey& start,
                                                       const Content& content) const;
 

@@ -89,13 +89,14 @@ TEST_F(RequestOrderTest, ConsoleOfAnEarlierReleaseIsToldWhereTheOtherReadersAre)
 }
 
 TEST(AvailabilityMessageTest, SurvivesItsEncodingAndStaysAKeyMessage) {
-  const AvailabilityMessage message{.key = {{{7}}, 0},
+  const AvailabilityMessage message{.key = {{{7}}, 44},
                                     .kind = AvailabilityMessage::Kind::kAvailability,
                                     .cached = {{3, 9}, {20, 40}},
                                     .pending = {{40, 44}},
                                     .upstream = {{0, 100}},
                                     .upstream_latency = 30ms,
-                                    .upstream_rate_pps = 5000};
+                                    .upstream_rate_pps = 5000,
+                                    .is_cache_scarce = true};
   const Bytes bytes = encode_availability_message(message);
   EXPECT_EQ(parse_availability_message(bytes), message);
   EXPECT_EQ(parse_key_message(bytes), message.key);
