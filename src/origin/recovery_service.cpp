@@ -25,6 +25,8 @@ void RecoveryService::add_reported_record(const RecordPointer& record) {
 void RecoveryService::handle_query(FaceId face_id, const RecoveryQuery& query) {
   pending_queries_[face_id] = query.after_name;
   if (!query.is_dry_run) command_face_ids_.insert(face_id);
+  if (!query.is_dry_run && query.after_name.empty())
+    last_command_id_ = faces_->find_face(face_id)->remote_node_id;
   membership_->set_catch_up_paused(!command_face_ids_.empty());
 }
 
@@ -57,7 +59,7 @@ void RecoveryService::store_records(FaceId face_id, const RecoveredRecords& requ
 }
 
 void RecoveryService::start_epoch(FaceId face_id, const EpochStart& request) {
-  if (const Result<> result = check_epoch_start(request); !result) {
+  if (const Result<> result = check_epoch_start(face_id, request); !result) {
     send_store_result(*faces_, face_id, store_id_, result);
     return;
   }
@@ -65,10 +67,13 @@ void RecoveryService::start_epoch(FaceId face_id, const EpochStart& request) {
   pending_epochs_[face_id] = request.epoch;
 }
 
-Result<> RecoveryService::check_epoch_start(const EpochStart& request) const {
+Result<> RecoveryService::check_epoch_start(FaceId face_id, const EpochStart& request) const {
   if (!catalog_->get_trust_store().has_key(request.publisher_key) ||
       !is_signature_valid(request.publisher_key, make_signed_bytes(request), request.signature))
     return make_error(ErrorCode::kUntrusted, "the first --key is not in the origin's trust");
+  // The records of a later command would outnumber each change of this epoch.
+  if (last_command_id_ && last_command_id_ != faces_->find_face(face_id)->remote_node_id)
+    return make_error(ErrorCode::kUnavailable, "another recover-history has started since this one");
   for (const RecordPointer& record : catalog_->list_records()) {
     if (!is_migrated(*record) && is_trusted(*record) && get_epoch(record->sequence_number) < request.epoch) {
       return make_error(ErrorCode::kUnavailable,
@@ -80,16 +85,18 @@ Result<> RecoveryService::check_epoch_start(const EpochStart& request) const {
 
 TimePoint RecoveryService::poll(TimePoint now, uint64_t unix_time) {
   const TimePoint deadline = copies_.poll(now);
-  if (!pending_queries_.empty() && copies_.is_idle() && !membership_->get_status().is_discovering) {
-    for (const auto& [face_id, after_name] : std::exchange(pending_queries_, {}))
-      send_page(face_id, after_name, unix_time);
-  }
   std::erase_if(pending_epochs_, [this](const auto& item) {
     if (!membership_->check_current() || !membership_->is_round_durable(item.second * kSlotsPerEpoch))
       return false;
     send_store_result(*faces_, item.first, store_id_, {});
     return true;
   });
+  // A page must show the result of an epoch that is starting.
+  if (!pending_queries_.empty() && pending_epochs_.empty() && copies_.is_idle() &&
+      !membership_->get_status().is_discovering) {
+    for (const auto& [face_id, after_name] : std::exchange(pending_queries_, {}))
+      send_page(face_id, after_name, unix_time);
+  }
   return deadline;
 }
 

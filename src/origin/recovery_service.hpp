@@ -45,7 +45,7 @@ class RecoveryService {
   [[nodiscard]] bool is_trusted(const NameRecord& record) const;
   [[nodiscard]] bool has_completed_upload(const Manifest& manifest) const;
   [[nodiscard]] bool has_content(const Manifest& manifest) const;
-  [[nodiscard]] Result<> check_epoch_start(const EpochStart& request) const;
+  [[nodiscard]] Result<> check_epoch_start(FaceId face_id, const EpochStart& request) const;
 
   StoreId store_id_;
   FaceTable* faces_;
@@ -60,7 +60,8 @@ class RecoveryService {
   std::map<std::string, RecordSet> reported_records_;
   std::map<FaceId, std::string> pending_queries_;  ///< With RecoveryQuery::after_name.
   std::map<FaceId, uint64_t> pending_epochs_;
-  std::set<FaceId> command_face_ids_;  ///< The origin does not catch up by itself while there is one.
+  std::set<FaceId> command_face_ids_;      ///< The origin does not catch up by itself while there is one.
+  std::optional<NodeId> last_command_id_;  ///< Of the command that has started last.
 };
 
 }  // namespace rankcast

@@ -392,6 +392,40 @@ TEST_F(RecoveryTest, SeveralPagesOfNamesAreSignedAgain) {
   EXPECT_EQ(recover_history().other_records.size(), kNameCount + 1);
 }
 
+TEST_F(RecoveryTest, LaterConcurrentCommandUndoesNoChangeThatFollowsTheEarlierOne) {
+  ASSERT_THAT(cluster.publish_content(make_content(1001), all_origins, kNextName), is_success());
+  back_up_stores();
+  for (Duration run_time = 10ms; run_time < 40ms; run_time += 3ms) {
+    SCOPED_TRACE(to_seconds(run_time));
+    network.stop_node(router_host);
+    restore_stores();
+    router_host = add_router(all_origins);
+    network.run_for(3s);
+    std::vector<std::pair<HostId, std::unique_ptr<RecoveryNode>>> commands;
+    for (int count = 0; count < 2; ++count) {
+      const auto& [host, node] = commands.emplace_back(
+          cluster.add_host(all_origins),
+          std::make_unique<RecoveryNode>(RecoveryOptions{cluster.make_face_options(Role::kPublisher),
+                                                         cluster.get_endpoints(all_origins),
+                                                         {kTestPrivateKey}}));
+      network.start_node(host, *node);
+      network.run_for(run_time);
+      network.pause_node(host);
+      network.run_for(1100ms);  // The next command gets a higher epoch.
+    }
+    bool has_changed = false;
+    for (const auto& [host, node] : commands) {
+      network.resume_node(host);
+      ASSERT_TRUE(cluster.wait_until([&command = *node] { return command.get_result().has_value(); }));
+      network.stop_node(host);
+      if (node->get_result()->has_value() && !std::exchange(has_changed, true)) set_channel(kNextName);
+    }
+    ASSERT_TRUE(has_changed);
+    network.run_for(1s);
+    EXPECT_EQ(resolve_name(kStableChannel, router_host).value().name, kNextName);
+  }
+}
+
 TEST_F(RecoveryTest, CommandThatIsKilledAtAnyTimeLosesNeitherTheChannelNorItsSwitch) {
   stage_next_version();
   back_up_stores();
