@@ -112,6 +112,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Signed denials](signed-denials.md)
 - [Signed listings](signed-listings.md)
 - [Node identities](node-identities.md)
+- [Entitlements](entitlements.md)
 - [Revocation in routers](revocation.md)
 
 ## Installations and updates

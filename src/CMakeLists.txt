@@ -1,6 +1,6 @@
 # The client library consists of these directories, src/library and a platform.
 set(RANKCAST_CLIENT_DIRECTORIES
-    base client coding config congestion consumer content discovery face identity mirror names ordering rollout routing runtime tree
+    base client coding config congestion consumer content discovery entitlement face identity mirror names ordering rollout routing runtime tree
     update wire)
 
 if(RANKCAST_BUILDS_SERVERS)

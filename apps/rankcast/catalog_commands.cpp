@@ -22,6 +22,7 @@ struct CatalogArguments {
   std::string file_path;
   std::vector<std::string> addresses;
   std::vector<std::string> trust_specifications;
+  TokenPaths token_paths;
   Duration timeout = 60s;
   bool prints_json = false;
 };
@@ -42,6 +43,7 @@ std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const 
   ListingOptions options{
       .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
   options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
+  options.credentials = load_credentials(arguments.token_paths);
   options.endpoints = resolve_query_endpoints(arguments);
   ListingNode node(options);
   run_node_with_progress(
@@ -161,10 +163,11 @@ Verification verify_version(const CatalogArguments& arguments, File& file, const
     throw CommandError(
         {ErrorCode::kUntrusted, fmt::format("{} is {}", manifest.name, describe_embargo(*manifest.embargo))});
   const auto make_fetcher = [&] {
-    return OutputFetcher{
-        resolve_query_endpoints(arguments),
-        std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications))),
-        arguments.timeout};
+    return OutputFetcher{.endpoints = resolve_query_endpoints(arguments),
+                         .trust_store = std::make_shared<TrustStore>(
+                             get_or_throw(load_trust_store(arguments.trust_specifications))),
+                         .timeout = arguments.timeout,
+                         .credentials = load_credentials(arguments.token_paths)};
   };
   return manifest.format == ContentFormat::kTree
              ? verify_tree(make_fetcher(), manifest,
@@ -205,6 +208,7 @@ void add_query_options(CLI::App& command, CatalogArguments& arguments) {
                       "A router or an origin to ask")
       ->required();
   add_trust_option(command, arguments.trust_specifications);
+  add_token_options(command, arguments.token_paths);
   add_seconds_option(command, "--timeout", arguments.timeout, "Longest time to wait for the answer");
   command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
 }

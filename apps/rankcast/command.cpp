@@ -42,6 +42,24 @@ CLI::Option* add_network_key_option(CLI::App& command, std::string& path) {
       ->type_name("FILE");
 }
 
+void add_token_options(CLI::App& command, TokenPaths& paths) {
+  CLI::Option* token = command.add_option(
+      "--token", paths.token_path, "The token for a restricted name; it is read again before it expires");
+  CLI::Option* key = command.add_option("--console-key", paths.console_key_path,
+                                        "The secret key for which the token was issued");
+  token->type_name("FILE")->needs(key);
+  key->type_name("FILE")->needs(token);
+}
+
+std::shared_ptr<Credentials> load_credentials(const TokenPaths& paths) {
+  if (paths.token_path.empty()) return nullptr;
+  auto credentials = std::make_shared<Credentials>(get_or_throw(load_console_key(paths.console_key_path)));
+  credentials->finish_renewal(get_or_throw(load_token(paths.token_path)));
+  credentials->set_renewal_handler(
+      [self = credentials.get(), path = paths.token_path] { self->finish_renewal(load_token(path)); });
+  return credentials;
+}
+
 void add_credential_options(CLI::App& command, CredentialPaths& paths) {
   command
       .add_option("--identity", paths.identity_path,

@@ -8,6 +8,7 @@
 #include "base/result.hpp"
 #include "base/time.hpp"
 #include "config/command_error.hpp"
+#include "entitlement/credentials.hpp"
 #include "face/face_options.hpp"
 
 namespace rankcast {
@@ -31,6 +32,7 @@ void add_list_command(CLI::App& app);
 void add_info_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
+void add_token_command(CLI::App& app);
 void add_enroll_command(CLI::App& app);
 void add_export_key_command(CLI::App& app);
 void add_revoke_command(CLI::App& app);
@@ -54,6 +56,17 @@ CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Dura
 CLI::Option* add_trust_option(CLI::App& command, std::vector<std::string>& specifications);
 
 CLI::Option* add_network_key_option(CLI::App& command, std::string& path);
+
+/// The values of --token and --console-key, which are both empty or both set.
+struct TokenPaths {
+  std::string token_path;
+  std::string console_key_path;
+};
+
+void add_token_options(CLI::App& command, TokenPaths& paths);
+
+/// Returns nullptr without a token. Each renewal reads the token's file again.
+std::shared_ptr<Credentials> load_credentials(const TokenPaths& paths);
 
 /// The values of --identity and --network-key, of which a publisher needs one.
 struct CredentialPaths {

@@ -4,6 +4,7 @@
 
 #include "cli/process.hpp"
 #include "cli/progress_bar.hpp"
+#include "config/key_files.hpp"
 #include "config/units.hpp"
 #include "library/interface_paths.hpp"
 #include "runtime/platform.hpp"
@@ -87,6 +88,7 @@ std::filesystem::path get_default_router_cache_path() {
 }
 
 CommandError make_command_error(client::Status status, const std::string& message) {
+  if (status == client::Status::kNotEntitled) return CommandError({ErrorCode::kNotEntitled, message});
   return CommandError(
       {status == client::Status::kCancelled ? ErrorCode::kOther : static_cast<ErrorCode>(status), message});
 }
@@ -105,6 +107,7 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
                       "A router to fetch through; repeat for each link")
       ->required();
   add_trust_option(command, arguments.trusted_key_files);
+  add_token_options(command, arguments.token_paths);
   add_seconds_option(command, "--timeout", arguments.timeout, "The longest time without progress");
   add_seconds_option(command, "--deadline", arguments.deadline, "The longest total time");
   command
@@ -133,6 +136,14 @@ client::Options make_client_options(const ClientArguments& arguments) try {
   for (const std::string& path : arguments.paths) options.paths.push_back(client::parse_path(path));
   for (client::Path& path : options.paths) {
     if (path.router_cache_path.empty()) path.router_cache_path = get_default_router_cache_path();
+  }
+  if (const std::string& path = arguments.token_paths.token_path; !path.empty()) {
+    get_or_throw(load_token(path));  // A wrong file is an invalid argument, and not a refusal.
+    options.console_key =
+        format_console_key(get_or_throw(load_console_key(arguments.token_paths.console_key_path)));
+    options.get_token = [path](const std::string& /*console_public_key*/) {
+      return format_token_text(get_or_throw(load_token(path)));
+    };
   }
   if (arguments.deadline > 0s) options.deadline = arguments.deadline;
   return options;

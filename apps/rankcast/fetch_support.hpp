@@ -13,6 +13,7 @@ struct ClientArguments {
   Duration timeout = 60s;
   Duration deadline{};
   std::string state_directory;
+  TokenPaths token_paths;
   bool is_json = false;
   bool is_quiet = false;
 };

@@ -25,6 +25,7 @@ void add_commands(CLI::App& app) {
   add_verify_command(app);
   add_keygen_command(app);
   add_export_key_command(app);
+  add_token_command(app);
   add_enroll_command(app);
   add_revoke_command(app);
   add_recover_history_command(app);

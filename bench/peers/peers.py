@@ -28,7 +28,7 @@ class Content:
     """Random bytes, as a file for nginx and as a published store for an origin."""
 
     def __init__(self, directory: Path, size_bytes: int, log_path: Path,
-                 binary_path: Path = RANKCAST) -> None:
+                 binary_path: Path = RANKCAST, is_restricted: bool = False) -> None:
         """Creates `directory`, or reuses it if an earlier run has published `size_bytes` there."""
         self.binary_path = binary_path
         self.directory = directory
@@ -39,7 +39,8 @@ class Content:
         if marker_path.exists():
             return
         directory.mkdir()
-        subprocess.run([binary_path, "keygen", directory], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([binary_path, "keygen", directory, *(["--restrict=/"] if is_restricted else [])],
+                       check=True, stdout=subprocess.DEVNULL)
         with contextlib.ExitStack() as cleanup:
             namespace = Namespace(cleanup, log_path)
             for index, address in enumerate(ORIGIN_ADDRESSES):

@@ -138,12 +138,13 @@ void ContentReader::set_session_state(TimePoint now, bool has_session) {
   for (Request& request : requests_) schedule_retry(request, now);
 }
 
-void ContentReader::handle_directory_reply(ByteSpan bytes) {
+void ContentReader::handle_directory_reply(TimePoint now, ByteSpan bytes) {
   const auto reply = parse_directory_reply(bytes);
   if (!reply || name_state_ != NameState::kResolving || reply->request_id != directory_request_id_) return;
   if (reply->freshness == Freshness::kProvisional && reply->rows.empty()) return;
   const bool is_resolved = reply->status == DirectoryStatus::kOk && !reply->rows.empty();
   name_state_ = is_resolved ? NameState::kResolved : NameState::kUnresolved;
+  if (is_resolved && !resolve_delay_) resolve_delay_ = now - start_time_;
   if (!is_resolved) ++thread_->get_counters()[LoadCounter::kFailedResolutions];
 }
 

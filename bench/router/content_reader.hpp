@@ -23,7 +23,7 @@ class ContentReader {
   TimePoint send_requests(TimePoint now);
 
   void set_session_state(TimePoint now, bool has_session);
-  void handle_directory_reply(ByteSpan bytes);
+  void handle_directory_reply(TimePoint now, ByteSpan bytes);
   void handle_slice(uint64_t tag, const ReceivedSlice& slice);
   void handle_request_ready(TimePoint now, uint64_t tag);
   void handle_nack(TimePoint now, uint64_t tag, const Nack& nack);
@@ -35,6 +35,9 @@ class ContentReader {
 
   /// Returns the time from the start to the first session, or nullopt if there was none.
   [[nodiscard]] std::optional<Duration> get_connect_delay() const { return connect_delay_; }
+
+  /// The same for the first resolved name.
+  [[nodiscard]] std::optional<Duration> get_resolve_delay() const { return resolve_delay_; }
 
   [[nodiscard]] ServiceState get_service_state() const { return faces_->find_face(face_id_)->service.state; }
 
@@ -81,6 +84,7 @@ class ContentReader {
   TimePoint retry_time_ = kNoDeadline;
   TimePoint start_time_;
   std::optional<Duration> connect_delay_;
+  std::optional<Duration> resolve_delay_;
   uint64_t measured_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   ServiceDemand demand_;
@@ -116,8 +120,8 @@ class ReaderTable : FaceListener, SliceHandler {
   void handle_face_liveness(TimePoint /*now*/, FaceId /*face_id*/, FaceState state) override {
     if (state == FaceState::kSilent) ++thread_->get_counters()[LoadCounter::kSilences];
   }
-  void handle_message(TimePoint /*now*/, FaceId face_id, MessageChannel channel, ByteSpan bytes) override {
-    if (channel == MessageChannel::kDirectory) get_reader_by_face(face_id).handle_directory_reply(bytes);
+  void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override {
+    if (channel == MessageChannel::kDirectory) get_reader_by_face(face_id).handle_directory_reply(now, bytes);
   }
   void handle_slice(TimePoint /*now*/, uint64_t tag, const ReceivedSlice& slice) override {
     get_reader_by_tag(tag).handle_slice(tag, slice);

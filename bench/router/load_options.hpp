@@ -5,6 +5,7 @@
 #include "base/time.hpp"
 #include "bench/router/access_link.hpp"
 #include "bench/router/shared_port.hpp"
+#include "entitlement/credentials.hpp"
 #include "identity/identity.hpp"
 
 namespace rankcast {
@@ -19,7 +20,8 @@ enum class RequestPattern : uint8_t {
 
 struct LoadOptions {
   SocketAddress router_address;
-  IdentityPointer router_identity;  ///< If set, the consoles connect as child routers.
+  IdentityPointer router_identity;                        ///< If set, the consoles connect as child routers.
+  std::vector<std::shared_ptr<Credentials>> credentials;  ///< Empty, or one for each UDP console.
   RequestPattern pattern = RequestPattern::kScattered;
   size_t client_count = 16;
   double tcp_fraction = 0;  ///< The last consoles use TCP.

@@ -32,9 +32,12 @@ void add_console_figures(nlohmann::json& report, std::span<const ContentReader* 
   std::vector<double> rates_bps;
   std::vector<double> capacities_bps;
   std::vector<double> connect_delays_s;
+  std::vector<double> resolve_delays_s;
   double offered_bps = 0;
   for (const ContentReader* reader : readers) {
     connect_delays_s.push_back(reader->get_connect_delay() ? to_seconds(*reader->get_connect_delay())
+                                                           : INFINITY);
+    resolve_delays_s.push_back(reader->get_resolve_delay() ? to_seconds(*reader->get_resolve_delay())
                                                            : INFINITY);
     offered_bps += std::min(reader->get_capacity_bps(), group_share_bps);
     if (reader->has_waited()) continue;
@@ -45,6 +48,11 @@ void add_console_figures(nlohmann::json& report, std::span<const ContentReader* 
   report["waiting_clients"] = readers.size() - rates_bps.size();
   report["unserved_clients"] = std::ranges::count(rates_bps, 0.0);
   report["p99_connect_s"] = get_quantile(connect_delays_s, 0.99);
+  if (options.resolves_names) {
+    report["p50_resolve_s"] = get_quantile(resolve_delays_s, 0.5);
+    report["p99_resolve_s"] = get_quantile(resolve_delays_s, 0.99);
+    report["unresolved_clients"] = std::ranges::count(resolve_delays_s, INFINITY);
+  }
   const double fair_bps = compute_fair_rate(capacities_bps, std::reduce(rates_bps.begin(), rates_bps.end()));
   if (fair_bps == 0 || rates_bps.empty()) return;
   std::vector<double> shares;

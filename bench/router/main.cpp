@@ -22,24 +22,28 @@ constexpr Duration kStartDelay = 100ms;
 constexpr Duration kStartDelayPerClient = 30us;
 
 struct ResolverNode final : Node {
-  explicit ResolverNode(const TrustStore& trust_store) : resolver(faces, trust_store) {}
+  explicit ResolverNode(const TrustStore& trust_store) : resolver(faces, trust_store) {
+    resolver.set_token_presenter(presenter);
+  }
 
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     faces.handle_datagram(now, path, datagram);
   }
   TimePoint poll(TimePoint now, DatagramSink& sink) override {
-    const TimePoint deadline = resolver.poll(now);
+    const TimePoint deadline = std::min({presenter.poll(now), resolver.poll(now)});
     return std::min(deadline, faces.poll(now, sink));
   }
 
   FaceTable faces{make_face_options(Role::kClient)};
+  TokenPresenter presenter{faces};
   Resolver resolver;
 };
 
-std::shared_ptr<const Manifest> resolve_manifest(const SocketAddress& router_address, const std::string& name,
+std::shared_ptr<const Manifest> resolve_manifest(const LoadOptions& options, const std::string& name,
                                                  const std::string& key_path) {
   ResolverNode node(load_trust_store({key_path}).value());
-  node.faces.open_face({router_address});
+  if (!options.credentials.empty()) node.presenter.set_credentials(options.credentials.front());
+  node.faces.open_face({options.router_address});
   std::shared_ptr<const Manifest> manifest;
   node.resolver.resolve_name({name}, [&](TimePoint, const auto& result) { manifest = result.value(); });
   EventLoop loop;
@@ -55,6 +59,19 @@ pid_t read_process_id(const std::string& path) {
   return process_id;
 }
 
+/// Each console has its own key and token, so the router can reuse no verification.
+std::vector<std::shared_ptr<Credentials>> issue_credentials(const std::string& issuer_key_path,
+                                                            size_t count) {
+  const IssuerKey issuer_key(load_private_key(issuer_key_path).value());
+  std::vector<std::shared_ptr<Credentials>> credentials(count);
+  for (auto& item : credentials) {
+    item = std::make_shared<Credentials>(ConsoleKey{generate_random_seed()});
+    item->finish_renewal(
+        issuer_key.issue_token("/", item->get_public_key(), get_unix_timestamp() + (1h / 1us)));
+  }
+  return credentials;
+}
+
 double read_cpu_seconds(pid_t process_id) {
   clockid_t clock_id{};
   timespec time{};
@@ -64,11 +81,11 @@ double read_cpu_seconds(pid_t process_id) {
   return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-PatternCatalog load_catalog(const SocketAddress& router_address, const std::vector<std::string>& names,
+PatternCatalog load_catalog(const LoadOptions& options, const std::vector<std::string>& names,
                             const std::string& key_path, const std::string& pattern_path) {
   std::vector<std::shared_ptr<const Manifest>> manifests;
   manifests.reserve(names.size());
-  for (const std::string& name : names) manifests.push_back(resolve_manifest(router_address, name, key_path));
+  for (const std::string& name : names) manifests.push_back(resolve_manifest(options, name, key_path));
   std::ifstream pattern_file(pattern_path, std::ios::binary);
   return {manifests, names, Bytes(std::istreambuf_iterator<char>(pattern_file), {})};
 }
@@ -145,6 +162,7 @@ int main(int argument_count, char** arguments) {
   std::string pattern_path;
   std::string network_key_path;
   std::string process_id_path;
+  std::string issuer_key_path;
   double connect_s = 0;
   uint32_t warmup_s = 2;
   double duration_s = 5;
@@ -159,6 +177,7 @@ int main(int argument_count, char** arguments) {
       ->required();
   app.add_option("--as-routers", network_key_path,
                  "A network key, with which the consoles enroll as routers");
+  app.add_option("--issuer-key", issuer_key_path, "Gives each UDP console a token");
   app.add_option("--connect", connect_s, "Seconds over which the consoles start");
   app.add_option("--warmup", warmup_s, "Whole seconds from the first start to the measurement");
   app.add_option("--duration", duration_s);
@@ -170,8 +189,10 @@ int main(int argument_count, char** arguments) {
   if (!network_key_path.empty())
     options.router_identity =
         rankcast::load_self_enrolled_identity(network_key_path, rankcast::Role::kRouter).value();
+  if (!issuer_key_path.empty())
+    options.credentials = rankcast::issue_credentials(issuer_key_path, options.client_count);
   rankcast::reserve_descriptors(options.client_count * 2);
-  const auto catalog = rankcast::load_catalog(options.router_address, names, key_path, pattern_path);
+  const auto catalog = rankcast::load_catalog(options, names, key_path, pattern_path);
   const nlohmann::json report = rankcast::run_load(
       options, catalog, process_id_path, std::chrono::seconds(warmup_s), rankcast::from_seconds(duration_s));
   fmt::print("{}\n", report.dump());

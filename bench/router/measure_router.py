@@ -33,6 +33,7 @@ COLUMNS = ["offered_gbps", "gbps", "gbps_per_core", "router_cores", "wire_bytes_
            "waiting_clients", "unserved_clients", "silent_faces", "p95_queue_ms", "worst_second_gbps",
            "pauses_over_5_ms", "pauses_over_10_ms", "pauses_over_50_ms", "generator_cores",
            "slices_per_message", "p99_connect_s", "storm_p99_connect_s", "units_per_cpu_s",
+           "p50_resolve_s", "p99_resolve_s", "unresolved_clients",
            "late_uplink_fraction", "peak_rss_mib", "upstream_generations", "disk_read_gb"]
 
 
@@ -130,7 +131,7 @@ def measure_router(namespace: Namespace, content: PatternContent, case: RouterCa
         storm = read_load_figures(start_load(HANDSHAKE_STORM.get_load_options(arguments.workers)),
                                   expects_data=False)
         figures["storm_p99_connect_s"] = storm.get("p99_connect_s", float("inf"))
-    figures |= read_load_figures(load, expects_data=case != HANDSHAKE_STORM)
+    figures |= read_load_figures(load, expects_data=case.load_options != HANDSHAKE_STORM.load_options)
     figures |= subtract_figures(read_pause_counts(namespace), initial_pause_counts)
     status = json.loads(run_command(namespace, [content.binary_path, "status", ROUTER_ADDRESS, "--json"]))
     process_text = "".join(Path(f"/proc/{router.pid}/{name}").read_text() for name in ("status", "io"))
@@ -229,8 +230,9 @@ def main() -> None:
         for name, index in rows * arguments.repeats:
             case = ROUTER_CASES.get(name, RouterCase())
             size_bytes = case.size_bytes or arguments.size_bytes
-            content = PatternContent(content_directory / f"{case.content_count}x{size_bytes}", size_bytes,
-                                     arguments.log, arguments.routers[index], case.content_count)
+            directory_name = f"{case.content_count}x{size_bytes}{'-restricted' if case.is_restricted else ''}"
+            content = PatternContent(content_directory / directory_name, size_bytes, arguments.log,
+                                     arguments.routers[index], case.content_count, case.is_restricted)
             print(name, index, end=" ", file=sys.stderr)
             with contextlib.ExitStack() as cleanup:
                 results[name, index].append(

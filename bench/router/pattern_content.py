@@ -15,11 +15,12 @@ class PatternContent(Content):
     """`content_count` contents that have about `size_bytes` together. Only the first stays as a file."""
 
     def __init__(self, directory: Path, size_bytes: int, log_path: Path, binary_path: Path = RANKCAST,
-                 content_count: int = 1) -> None:
+                 content_count: int = 1, is_restricted: bool = False) -> None:
         self.size_bytes = size_bytes
+        self.token_options = [f"--issuer-key={directory}/issuer.key"] if is_restricted else []
         self.names = [CONTENT_NAME, *(f"{CONTENT_NAME}-{index}" for index in range(1, content_count))]
         self.pattern_path = directory / "pattern.bin"
-        super().__init__(directory, size_bytes, log_path, binary_path)
+        super().__init__(directory, size_bytes, log_path, binary_path, is_restricted)
 
     def publish_files(self, namespace: Namespace, size_bytes: int) -> None:
         content_bytes = size_bytes // len(self.names)
@@ -50,4 +51,4 @@ class PatternContent(Content):
                 raise RuntimeError(f"the prefetch of {name} has exited with code {prefetch.returncode}")
 
     def list_load_arguments(self) -> Command:
-        return [*self.names, self.trust_option, f"--pattern-file={self.pattern_path}"]
+        return [*self.names, self.trust_option, f"--pattern-file={self.pattern_path}", *self.token_options]

@@ -17,6 +17,7 @@ class RouterCase:
     has_disk_cache: bool = False
     has_segmentation_offload: bool = True
     has_child_routers: bool = False  # Instead of consoles.
+    is_restricted: bool = False  # Each console proves its own token.
     has_handshake_storm: bool = False  # HANDSHAKE_STORM starts after the warm-up.
 
     def get_load_options(self, worker_count: int) -> str:
@@ -59,9 +60,11 @@ ROUTER_CASES = {
     "release-disk-restart": dataclasses.replace(RELEASE, cache_ratio=0.5, has_disk_cache=True,
                                                 restart_lead_s=10),
     "unshaped": RouterCase(),
+    "unshaped-entitled": RouterCase(is_restricted=True),
     "unshaped-dense": RouterCase("--dense"),
     "same-generation": RouterCase("--pattern same"),
     "paced": RouterCase(PRIVATE_LINKS, 250),
+    "paced-entitled": RouterCase(PRIVATE_LINKS, 250, is_restricted=True),
     "paced-dense": RouterCase(f"{PRIVATE_LINKS} --dense", 100),
     "paced-no-offload": RouterCase(PRIVATE_LINKS, 125, has_segmentation_offload=False),
     "paced-tcp": RouterCase(f"{PRIVATE_LINKS} --tcp-fraction 1", 100),
@@ -76,6 +79,7 @@ ROUTER_CASES = {
     "disk": RouterCase("--max-requests 6", 12, cache_ratio=0.1, has_disk_cache=True),
     "merge": RouterCase("--pattern single --duration 60", 2500, warmup_s=0, is_warm=False),
     "handshakes": HANDSHAKE_STORM,
+    "handshakes-entitled": dataclasses.replace(HANDSHAKE_STORM, is_restricted=True),
     "handshakes-beside-transfers": RouterCase(f"{PRIVATE_LINKS} --duration 3", 250, has_handshake_storm=True),
     "objects": SMALL_OBJECTS,
     "objects-by-name": dataclasses.replace(SMALL_OBJECTS, load_options=f"{PRIVATE_LINKS} --resolve"),

@@ -28,6 +28,8 @@ UdpLoadThread::Console::Console(LoadThread& thread, size_t client_index, const N
                2 * client_index),
       uplink(downlink.get_parameters(), (2 * client_index) + 1),
       deadline(reader.get_start_time()) {
+  if (!thread.options->credentials.empty())
+    presenter.set_credentials(thread.options->credentials[client_index]);
   reader.open_face(path);
 }
 
@@ -92,7 +94,8 @@ MutableByteSpan UdpLoadThread::allocate_datagrams(const NetworkPath& /*path*/, s
 void UdpLoadThread::advance_console(Console& console, TimePoint end_time) {
   while (console.deadline <= end_time) {
     console.time = std::max(console.time, console.deadline);
-    const TimePoint retry_time = console.reader.send_requests(console.time);
+    const TimePoint retry_time =
+        std::min({console.presenter.poll(console.time), console.reader.send_requests(console.time)});
     console.deadline = std::max(console.time + kMinPollInterval,
                                 std::min(retry_time, console.faces.poll(console.time, *this)));
     for (Bytes& datagram : sent_datagrams_) {

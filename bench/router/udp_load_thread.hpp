@@ -7,6 +7,7 @@
 
 #include "bench/router/content_reader.hpp"
 #include "bench/router/timer_wheel.hpp"
+#include "entitlement/token_presenter.hpp"
 #include "io/receive_batch.hpp"
 #include "io/send_batch.hpp"
 #include "io/udp_socket.hpp"
@@ -26,6 +27,7 @@ class UdpLoadThread final : public LoadThread, DatagramSink {
     ContentReader& get_reader_by_index(size_t /*client_index*/) override { return reader; }
     ContentReader& get_reader_by_face(FaceId /*face_id*/) override { return reader; }
 
+    TokenPresenter presenter{faces};
     ContentReader reader;
     NetworkPath path;
     testbed::LinkModel downlink;

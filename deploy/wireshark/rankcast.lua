@@ -22,7 +22,7 @@ local PACKET_TYPES = {
 local FRAME_TYPES = { [0] = "Content", "Interest", "Cancel", "Loss report", "Waiting", "Ready", "Nack" }
 local ROLES = { [0] = "client", "router", "origin", "publisher" }
 local CHANNELS = { [0] = "routing", "directory", "publish", "integrity", "prefetch", "discovery", [7] = "read position",
-  [8] = "rollout", [10] = "service" }
+  [8] = "rollout", [10] = "service", [11] = "entitlement" }
 local PARAMETERS = { "max_open_interests", "idle_timeout", "accepts_redirect", "accepts_demand" }
 local REFUSAL_REASONS = { [0] = "unsupported version", "overloaded", "invalid cookie", "invalid identity",
   "redirect" }

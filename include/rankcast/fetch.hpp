@@ -34,6 +34,7 @@ enum class Status {
   kIoError = 6,      ///< A local file operation has failed, or another fetch has the same output.
   kMismatch = 7,     ///< The output differs from the name (Mode::kVerify), or is not a whole version.
   kCancelled = 8,
+  kNotEntitled = 10,  ///< The name is restricted, and the token is missing or refused. The command exits 8.
 };
 
 /// Thrown for the errors that a call detects before it returns.
@@ -262,6 +263,12 @@ std::vector<InstalledComponent> list_installed_components(const std::filesystem:
 /// kMismatch if a fetch must repair the output first.
 Outcome uninstall_component(const std::filesystem::path& output_path, const std::string& name);
 
+/// Returns a new secret for Options::console_key.
+std::string generate_console_key();
+
+/// Returns what a login service needs to issue a token for that secret. Throws Exception.
+std::string derive_console_public_key(std::string_view console_key);
+
 class __attribute__((visibility("hidden"))) FetchQueue;
 
 /// Runs several fetches under one rate limit, and with one budget for each Path::label. One of them downloads
@@ -332,6 +339,15 @@ struct Options {
 
   std::optional<Queue> queue;
   int priority = 0;  ///< In `queue`.
+
+  /// Returns a token for `name` from the studio's login service, which needs `console_public_key` to issue
+  /// it. It is called only if a trusted key restricts the name: at the start, and again before the token
+  /// expires. It runs on a thread of its own, and may block, but the outcome waits for it. After an
+  /// exception, the fetch continues while its previous token is valid.
+  std::function<std::string(const std::string& console_public_key)> get_token;
+
+  /// A result of generate_console_key(), with which a token serves several fetches. The default is a new key.
+  std::string console_key;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;

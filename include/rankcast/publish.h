@@ -87,6 +87,7 @@ typedef struct rankcast_channel_change {
 } rankcast_channel_change;
 
 typedef struct rankcast_publisher rankcast_publisher;
+typedef struct rankcast_token_issuer rankcast_token_issuer;
 
 /* Returns the message of the calling thread's last error in this library. It is valid until that thread's
  * next call. */
@@ -129,6 +130,16 @@ rankcast_status rankcast_list_channel_history(const rankcast_publisher* publishe
                                               void (*on_change)(void* user_data,
                                                                 const rankcast_channel_change* change),
                                               void* user_data);
+
+/* Sets *issuer to NULL on an error. */
+rankcast_status rankcast_create_token_issuer(const char* issuer_key_path, rankcast_token_issuer** issuer);
+
+/* token has RANKCAST_TOKEN_SIZE bytes. */
+rankcast_status rankcast_issue_token(const rankcast_token_issuer* issuer, const char* name_prefix,
+                                     const char* console_public_key, double lifetime_s, char* token);
+
+/* No call on the issuer may be running. NULL is ignored. */
+void rankcast_destroy_token_issuer(rankcast_token_issuer* issuer);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -141,5 +141,21 @@ class Publisher {
   std::shared_ptr<const Context> context_;
 };
 
+/// Issues the tokens of a restricted prefix, for a login service. It needs no network, and is thread-safe.
+class TokenIssuer {
+ public:
+  /// Reads the issuer.key of `rankcast keygen --restrict`. Throws Exception.
+  explicit TokenIssuer(const std::filesystem::path& issuer_key_path);
+
+  /// Returns a token for the names under `name_prefix`. Only the console that has sent `console_public_key`
+  /// can use it. `lifetime` is from 1 s to 366 days. Throws Exception.
+  [[nodiscard]] std::string issue_token(const std::string& name_prefix, const std::string& console_public_key,
+                                        std::chrono::duration<double> lifetime) const;
+
+ private:
+  struct __attribute__((visibility("hidden"))) Key;
+  std::shared_ptr<const Key> key_;
+};
+
 }  // namespace rankcast::studio
 #pragma GCC visibility pop

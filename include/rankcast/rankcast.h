@@ -24,7 +24,8 @@ typedef enum rankcast_status {
   RANKCAST_IO_ERROR = 6,
   RANKCAST_MISMATCH = 7, /* The message lists the damaged paths, one per line. */
   RANKCAST_CANCELLED = 8,
-  RANKCAST_RUNNING = 9 /* Only from rankcast_wait_for_fetch(). */
+  RANKCAST_RUNNING = 9, /* Only from rankcast_wait_for_fetch(). */
+  RANKCAST_NOT_ENTITLED = 10
 } rankcast_status;
 
 typedef enum rankcast_path_state {
@@ -122,6 +123,11 @@ typedef struct rankcast_fetch_state {
 
 typedef struct rankcast_queue rankcast_queue;
 
+/* The sizes of buffers for a token and for a console's secret or public key, with the final null character.
+ */
+#define RANKCAST_TOKEN_SIZE 2048
+#define RANKCAST_CONSOLE_KEY_SIZE 128
+
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */
 typedef struct rankcast_options {
   size_t struct_size; /* Lets later releases append fields. */
@@ -157,6 +163,11 @@ typedef struct rankcast_options {
   bool trusts_unchanged_files;
   int priority;
   const rankcast_queue* queue;
+
+  /* Writes a token to `token`, which has RANKCAST_TOKEN_SIZE bytes, and returns true. Otherwise it may write
+   * the cause of its failure there. It runs on a thread of its own, and may block. */
+  bool (*get_token)(void* user_data, const char* console_public_key, char* token);
+  const char* console_key; /* From rankcast_generate_console_key(). Default: a new key. */
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}
@@ -205,6 +216,10 @@ rankcast_status rankcast_list_installed_components(
 
 /* Needs no network. Returns RANKCAST_NOT_FOUND if name is not installed. */
 rankcast_status rankcast_uninstall_component(const char* output_path, const char* name);
+
+/* Each writes to a buffer of RANKCAST_CONSOLE_KEY_SIZE bytes. */
+rankcast_status rankcast_generate_console_key(char* console_key);
+rankcast_status rankcast_derive_console_public_key(const char* console_key, char* console_public_key);
 
 /* Sets *fetch to a running fetch, or to NULL on an error. */
 rankcast_status rankcast_start_fetch(const rankcast_options* options, rankcast_fetch** fetch);

@@ -20,6 +20,7 @@ enum class ErrorCode : uint8_t {
   kUntrusted = 5,
   kIo = 6,
   kConflict = 7,
+  kNotEntitled = 8,
 };
 
 /// Why a file operation has failed, where that decides what the caller may conclude.

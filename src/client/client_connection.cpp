@@ -31,6 +31,8 @@ ClientConnection::ClientConnection(const FetchOptions& options)
     : faces_(options.faces), resolver_(faces_, {}), consumer_(faces_, *this, {}), paths_(faces_, consumer_) {
   for (const PathOptions& path : options.paths) paths_.add_path(path);
   paths_.set_current_face_predicate(std::bind_front(&Resolver::is_path_current, &resolver_));
+  resolver_.set_token_presenter(presenter_);
+  lookup_.set_token_presenter(presenter_);
   faces_.add_listener(*this);
 }
 
@@ -38,6 +40,7 @@ void ClientConnection::begin_fetch(const FetchOptions& options, GenerationHandle
   generation_handler_ = std::move(handler);
   resolver_.set_trust_store(*options.trust_store);
   lookup_.set_trust_store(*options.trust_store);
+  presenter_.set_credentials(options.credentials);
   paths_.begin_fetch(options.timeout);
   paths_.set_rate_limit(options.rate_limit_bps);
   paths_.set_background(options.is_background);

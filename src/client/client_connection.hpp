@@ -26,6 +26,7 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
   /// Call it after the paths, the resolver and the consumer have been polled.
   TimePoint poll_faces(TimePoint now, DatagramSink& sink);
 
+  TokenPresenter& get_presenter() { return presenter_; }
   FaceTable& get_faces() { return faces_; }
   PathSet& get_paths() { return paths_; }
   Resolver& get_resolver() { return resolver_; }
@@ -46,6 +47,7 @@ class ClientConnection final : private ConsumerDelegate, private FaceListener {
   void update_window();
 
   FaceTable faces_;
+  TokenPresenter presenter_{faces_};
   Resolver resolver_;
   NameLookup lookup_{faces_};
   Consumer consumer_;

@@ -68,6 +68,7 @@ FetchJob::FetchJob(ClientConnection& connection, const FetchOptions& options, Fe
       deadline_(options.deadline),
       output_(&output),
       prepare_output_(options.prepare_output),
+      presenter_(&connection.get_presenter()),
       resolver_(&connection.get_resolver()),
       lookup_(&connection.get_lookup()),
       consumer_(&connection.get_consumer()),
@@ -321,6 +322,10 @@ void FetchJob::handle_record(TimePoint now, Result<std::shared_ptr<const Manifes
       if (!reference || reference->name == manifest_->name)
         output_->handle_withdrawal({"", manifest_->content_id});
     }
+    if (manifest.error().code == ErrorCode::kNotEntitled) {
+      fail_fetch(ErrorCode::kNotEntitled, manifest.error().message);
+      return;
+    }
     if (reference) output_->handle_withdrawal(*reference);
     result_ = tl::unexpected(std::move(manifest.error()));
     return;
@@ -377,8 +382,8 @@ FetchProgress FetchJob::get_progress() const {
 
 TimePoint FetchJob::poll_name_requests(TimePoint now) {
   if (paths_->is_paused()) return kNoDeadline;
-  const TimePoint lookup_deadline = lookup_->poll(now);
-  return lookup_->is_running() ? lookup_deadline : std::min(lookup_deadline, resolver_->poll(now));
+  const TimePoint deadline = std::min({presenter_->poll(now), lookup_->poll(now)});
+  return lookup_->is_running() ? deadline : std::min(deadline, resolver_->poll(now));
 }
 
 TimePoint FetchJob::poll_requests(TimePoint now) {
@@ -503,6 +508,7 @@ void FetchJob::fail_as_unavailable(const std::string& cause) {
   const char* outcome = "is unavailable";
   if (code == ErrorCode::kNotFound) outcome = "is not found";
   if (code == ErrorCode::kUntrusted) outcome = "has no trusted manifest";
+  if (code == ErrorCode::kNotEntitled) outcome = "is restricted";
   std::string message = fmt::format("{} {}: {}", name_, outcome, cause);
   if (phase_ == Phase::kConfirming) message += "\n  the paths have not confirmed that the record is current";
   for (PathIndex index = 0; index < paths_->get_path_count(); ++index) {

@@ -103,6 +103,7 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
   std::optional<Duration> deadline_;
   FetchOutput* output_;
   std::function<void(const Manifest&, uint64_t sequence_number)> prepare_output_;
+  TokenPresenter* presenter_;
   Resolver* resolver_;
   NameLookup* lookup_;
   Consumer* consumer_;

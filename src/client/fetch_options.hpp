@@ -7,6 +7,7 @@
 
 namespace rankcast {
 
+class Credentials;
 class TrustStore;
 
 /// Fills 10 Gbit/s at a round trip of 100 ms without loss.
@@ -30,6 +31,7 @@ struct FetchOptions {
 
   /// Runs before each FetchOutput::begin_content(), unless it is empty.
   std::function<void(const Manifest&, uint64_t sequence_number)> prepare_output;
+  std::shared_ptr<Credentials> credentials;  ///< For a restricted name.
 };
 
 }  // namespace rankcast

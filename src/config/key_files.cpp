@@ -38,6 +38,12 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
   return load_secret_key(path, parse_private_key_pem);
 }
 
+Result<ConsoleKey> load_console_key(const std::filesystem::path& path) {
+  return load_secret_key(path, parse_console_key);
+}
+
+Result<Token> load_token(const std::filesystem::path& path) { return load_key(path, parse_token_text); }
+
 Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role role) {
   Result<IdentityPointer> identity = load_secret_key(path, parse_identity);
   RANKCAST_RETURN_IF_ERROR(identity);
@@ -83,7 +89,8 @@ FaceTableOptions make_face_options(Role role, const IdentityPointer& identity) {
           .identity = identity,
           .random_seed = generate_random_seed(),
           .probe_clock = ProbeClock(1us * static_cast<int64_t>(get_unix_timestamp()) -
-                                    get_current_time().time_since_epoch())};
+                                    get_current_time().time_since_epoch()),
+          .get_unix_time = get_unix_timestamp};
 }
 
 }  // namespace rankcast

@@ -5,12 +5,16 @@
 
 #include "content/keys.hpp"
 #include "content/trust_store.hpp"
+#include "entitlement/token.hpp"
 #include "face/face_options.hpp"
 
 namespace rankcast {
 
 Result<NetworkKey> load_network_key(const std::filesystem::path& path);
 Result<PrivateKey> load_private_key(const std::filesystem::path& path);
+
+Result<ConsoleKey> load_console_key(const std::filesystem::path& path);
+Result<Token> load_token(const std::filesystem::path& path);
 
 /// Loads a value of --identity. Fails if the identity has another role than `role`.
 Result<IdentityPointer> load_identity(const std::filesystem::path& path, Role role);

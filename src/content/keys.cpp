@@ -138,10 +138,24 @@ Result<PublicKey> parse_public_key_pem(std::string_view text) {
                     "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub");
 }
 
-std::string format_root_key_pem(const PublicKey& root_key) {
+std::string format_pem_block(const char* label, ByteSpan bytes) {
   return write_pem([&](BIO* buffer) {
-    return PEM_write_bio(buffer, kRootKeyLabel, "", root_key.bytes.data(), kKeyBytes) > 0 ? 1 : 0;
+    return PEM_write_bio(buffer, label, "", bytes.data(), static_cast<int>(bytes.size())) > 0 ? 1 : 0;
   });
+}
+
+std::optional<Bytes> parse_pem_block(const char* label, std::string_view text) {
+  uint8_t* data = nullptr;
+  long size_bytes = 0;  // NOLINT(google-runtime-int)
+  const bool is_valid = PEM_bytes_read_bio(&data, &size_bytes, nullptr, label, open_pem_text(text).get(),
+                                           refuse_passphrase, nullptr) == 1;
+  const std::unique_ptr<uint8_t, void (*)(uint8_t*)> owner(data, [](uint8_t* bytes) { OPENSSL_free(bytes); });
+  ERR_clear_error();
+  return is_valid ? std::optional(Bytes(data, data + size_bytes)) : std::nullopt;
+}
+
+std::string format_root_key_pem(const PublicKey& root_key) {
+  return format_pem_block(kRootKeyLabel, root_key.bytes);
 }
 
 Result<std::vector<PublicKey>> parse_root_keys_pem(std::string_view text) {
@@ -149,18 +163,11 @@ Result<std::vector<PublicKey>> parse_root_keys_pem(std::string_view text) {
   std::vector<PublicKey> root_keys;
   for (size_t offset = text.find(header); offset != std::string_view::npos;
        offset = text.find(header, offset + 1)) {
-    uint8_t* bytes = nullptr;
-    long size_bytes = 0;  // NOLINT(google-runtime-int)
-    const bool is_valid =
-        PEM_bytes_read_bio(&bytes, &size_bytes, nullptr, kRootKeyLabel,
-                           open_pem_text(text.substr(offset)).get(), refuse_passphrase, nullptr) == 1 &&
-        size_bytes == kKeyBytes;
-    if (is_valid) std::copy_n(bytes, kKeyBytes, root_keys.emplace_back().bytes.begin());
-    OPENSSL_free(bytes);
-    ERR_clear_error();
-    if (!is_valid)
+    const std::optional<Bytes> bytes = parse_pem_block(kRootKeyLabel, text.substr(offset));
+    if (!bytes || bytes->size() != kKeyBytes)
       return make_error(ErrorCode::kInvalidArgument,
                         "the network's public key is damaged; write it again with `rankcast export-key`");
+    std::ranges::copy(*bytes, root_keys.emplace_back().bytes.begin());
   }
   return root_keys;
 }

@@ -50,6 +50,11 @@ inline constexpr std::string_view kPublicKeyPemHeader = "-----BEGIN PUBLIC KEY";
 std::string format_public_key_pem(const PublicKey& public_key);
 Result<PublicKey> parse_public_key_pem(std::string_view text);
 
+std::string format_pem_block(const char* label, ByteSpan bytes);
+
+/// Returns the bytes of the first block with `label`.
+std::optional<Bytes> parse_pem_block(const char* label, std::string_view text);
+
 /// The public key of a network's root has its own PEM label, so that it is never taken for a publisher's.
 std::string format_root_key_pem(const PublicKey& root_key);
 

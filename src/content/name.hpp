@@ -20,6 +20,9 @@ struct ContentReference {
 /// a space at either end, and is not "." or "..". All errors of this file are kInvalidArgument.
 Result<> validate_name(std::string_view name);
 
+/// Returns whether `text` is "/" or a valid name.
+inline bool is_name_prefix(std::string_view text) { return text == "/" || validate_name(text); }
+
 /// The parse functions take user input: they ignore a byte order mark and surrounding whitespace.
 Result<std::string> parse_name(std::string_view text);
 

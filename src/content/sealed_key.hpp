@@ -1,4 +1,5 @@
-// Encrypts a release key for one origin, so that neither a router nor an observer on the path learns it.
+// Encrypts a release key for one origin or console, so that neither a router nor an observer on the path
+// learns it.
 #pragma once
 
 #include "content/embargo.hpp"
@@ -15,6 +16,20 @@ inline constexpr size_t kSealedKeyBytes = kKeyBytes + kFrameTagBytes + kDigestBy
 
 /// The sender's ephemeral public key, then the release key as a frame that their shared secret encrypts.
 using SealedKey = std::array<uint8_t, kSealedKeyBytes>;
+
+/// Imports an X25519 private key once, which halves the cost of each exchange. It is thread-safe.
+class ExchangeKey {
+ public:
+  explicit ExchangeKey(const Digest& private_key);
+  [[nodiscard]] const SealingKey& get_public_key() const { return public_key_; }
+
+  /// Returns no value if `peer_key` is a point of low order.
+  [[nodiscard]] std::optional<Digest> derive_shared_secret(const SealingKey& peer_key) const;
+
+ private:
+  std::shared_ptr<evp_pkey_st> key_;
+  SealingKey public_key_;
+};
 
 SealingKey derive_sealing_key(const Digest& private_key);
 

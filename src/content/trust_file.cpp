@@ -57,6 +57,10 @@ Result<> add_pem_block(std::string_view block, std::string_view previous_item, T
     }
     return parse_public_key_pem(block).map([&](const PublicKey& key) { file.publisher_key = key; });
   }
+  if (block.starts_with(fmt::format("-----BEGIN {}", kRestrictionPemLabel))) {
+    return parse_restriction_pem(block).map(
+        [&](const Restriction& restriction) { file.restrictions.push_back(restriction); });
+  }
   const Result<std::vector<PublicKey>> root_keys = parse_root_keys_pem(block);
   RANKCAST_RETURN_IF_ERROR(root_keys);
   if (root_keys->empty()) {
@@ -102,7 +106,9 @@ Result<TrustFile> parse_trust_file(std::string_view text) {
     previous_item = trim_text(rest.substr(0, *length));
     rest.remove_prefix(*length);
   }
-  if (file.publisher_key || !file.root_keys.empty() || !file.default_root_keys.empty()) return file;
+  if (file.publisher_key || !file.root_keys.empty() || !file.default_root_keys.empty() ||
+      !file.restrictions.empty())
+    return file;
   return make_error(ErrorCode::kInvalidArgument,
                     "expected a PEM public key (BEGIN PUBLIC KEY), such as publisher.pub");
 }

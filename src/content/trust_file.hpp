@@ -1,7 +1,8 @@
-// The text of a --trust file: at most one publisher's public key, and any number of networks' public keys.
+// The text of a --trust file: at most one publisher's public key, and any number of restricted prefixes and
+// networks' public keys.
 #pragma once
 
-#include "content/keys.hpp"
+#include "content/restriction.hpp"
 
 namespace rankcast {
 
@@ -13,6 +14,7 @@ struct TrustFile {
   std::optional<PublicKey> publisher_key;
   std::vector<PublicKey> root_keys;
   std::vector<PublicKey> default_root_keys;
+  std::vector<Restriction> restrictions;
 };
 
 /// Comments may surround the PEM blocks, as in RFC 7468. Text that can be part of a key is an error, because

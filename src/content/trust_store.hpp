@@ -3,8 +3,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "content/name_record.hpp"
+#include "content/restriction.hpp"
 
 namespace rankcast {
 
@@ -13,7 +15,10 @@ class TrustStore {
   /// `name_prefix` is a result of parse_name_prefix(). A key may be added with several prefixes.
   void add_key(const PublicKey& public_key, std::string name_prefix = "/");
 
-  /// Adds the keys of a PEM text: a publisher's public key, public keys of networks, or both.
+  /// Under the prefix, only the keys of its restrictions are trusted. The longest restricted prefix applies.
+  void add_restriction(const Restriction& restriction);
+
+  /// Adds what a trust file has.
   Result<> add_keys_pem(std::string_view text, const std::string& name_prefix = "/");
 
   /// Also accepts `root_key` wherever a default network key applies.
@@ -37,6 +42,19 @@ class TrustStore {
   }
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
 
+  [[nodiscard]] bool has_restrictions() const { return !restrictions_.empty(); }
+
+  /// Returns a restriction with the longest prefix of `name`, or nullptr if the name is public.
+  [[nodiscard]] const Restriction* find_restriction(std::string_view name) const;
+
+  /// Returns whether `name` has a restricted prefix below `other_name`, or beside it. A listing of
+  /// `other_name` then omits the name, and a channel `other_name` does not resolve to it.
+  [[nodiscard]] bool is_restricted_from(std::string_view name, std::string_view other_name) const;
+
+  /// The publisher key of a restriction also issues tokens, with which a publish reads its bases.
+  [[nodiscard]] bool has_issuer(const PublicKey& issuer_key) const;
+  [[nodiscard]] bool is_issuer_trusted(const PublicKey& issuer_key, std::string_view name) const;
+
   /// Checks the key, its prefix and the signature. The error is kUntrusted and says which check failed.
   [[nodiscard]] Result<> verify_manifest(const Manifest& manifest) const;
   [[nodiscard]] Result<> verify_record(const NameRecord& record, RecordStage stage) const;
@@ -53,6 +71,7 @@ class TrustStore {
       const std::function<bool(std::string_view)>& matches_prefix) const;
 
   std::vector<Entry> entries_;
+  std::multimap<std::string, Restriction, std::less<>> restrictions_;  ///< By prefix.
   std::vector<Entry> root_entries_;
   std::vector<Entry> default_root_entries_;
 };

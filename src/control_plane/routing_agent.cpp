@@ -39,13 +39,16 @@ class RoutingAgent::Implementation final : public FaceListener {
         orphans_(catalog_, routes_, neighbors_.get_neighbors(), barrier_, make_sender()),
         prover_(routes_, origins_, queries_),
         directory_(catalog_, routes_, queries_, barrier_, prover_),
-        directory_service_(faces, [this](TimePoint now, FaceId face_id, const Bytes& request) {
-          const FaceInfo* face = faces_->find_face(face_id);
-          answer_directory_request(
-              now, {faces_->get_options().worker_index, face_id}, request,
-              [this, face_id](const Bytes& reply) { directory_service_.send_reply(face_id, reply); },
-              face != nullptr && face->remote_role == Role::kPublisher);
-        }) {
+        directory_service_(
+            faces,
+            [this](TimePoint now, FaceId face_id, const Bytes& request) {
+              const FaceInfo* face = faces_->find_face(face_id);
+              answer_directory_request(
+                  now, {faces_->get_options().worker_index, face_id}, request,
+                  [this, face_id](const Bytes& reply) { directory_service_.send_reply(face_id, reply); },
+                  face != nullptr && face->remote_role == Role::kPublisher);
+            },
+            catalog_.get_access_policy()) {
     faces.add_listener(*this);
   }
 
@@ -414,6 +417,8 @@ size_t RoutingAgent::count_unconnected_peers() const {
             !implementation_->routes_.is_reachable(face->remote_node_id));
   });
 }
+
+TokenGate& RoutingAgent::get_token_gate() { return implementation_->directory_service_.get_gate(); }
 
 const PeerGroup& RoutingAgent::get_peer_group() const { return implementation_->peer_group_; }
 

@@ -13,6 +13,8 @@
 
 namespace rankcast {
 
+class TokenGate;
+
 using VoteResultSender = std::function<void(const VoteResult&)>;
 
 /// Callbacks may call the agent. Those for votes and reports run when their message arrives, and the others
@@ -100,6 +102,7 @@ class RoutingAgent {
   [[nodiscard]] bool has_configured_peer() const;
   [[nodiscard]] const Catalog& get_catalog() const;
   [[nodiscard]] const PeerGroup& get_peer_group() const;
+  [[nodiscard]] TokenGate& get_token_gate();
 
   /// Starts a ReadBarrier over all names.
   void read_logs(TimePoint now, ReadBarrier::Handler handler);

@@ -97,6 +97,7 @@ struct FaceContext {
   InterestHandler* interest_handler = nullptr;
   SliceHandler* slice_handler = nullptr;
   Redirector redirector;
+  ClientFilter client_filter;
   size_t send_queue_count = 0;     ///< Sessions that have used SendQueues.
   uint64_t face_change_count = 0;  ///< See FaceTable::get_change_count().
   bool has_notified_listeners = false;

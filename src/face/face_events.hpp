@@ -55,6 +55,10 @@ enum class RedirectPolicy : uint8_t { kRefuse, kAccept };
 /// Returns the referral for a client that should start elsewhere. Nothing has validated `client_ip`.
 using Redirector = std::function<std::optional<Bytes>(TimePoint now, const IpAddress& client_ip)>;
 
+/// Returns whether a client may have the generation. It may send messages, and change nothing else of the
+/// table.
+using ClientFilter = std::function<bool(FaceId face_id, const GenerationKey& key)>;
+
 /// The serving side of a node.
 class InterestHandler {
  public:

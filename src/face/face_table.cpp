@@ -139,6 +139,9 @@ void FaceTable::set_interest_handler(InterestHandler& handler) {
 void FaceTable::set_slice_handler(SliceHandler& handler) {
   implementation_->context.slice_handler = &handler;
 }
+void FaceTable::set_client_filter(ClientFilter filter) {
+  implementation_->context.client_filter = std::move(filter);
+}
 void FaceTable::set_redirector(Redirector redirector) {
   implementation_->context.redirector = std::move(redirector);
 }

@@ -27,6 +27,10 @@ class FaceTable final : public Node {
   void set_slice_handler(SliceHandler& handler);
   void set_redirector(Redirector redirector);
 
+  /// The table asks `filter` when a client's Interest arrives, and again in answer_interest(), because the
+  /// node can learn of a restriction while the Interest waits.
+  void set_client_filter(ClientFilter filter);
+
   void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
     handle_verified_datagram(now, path, datagram, {});
   }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "consumer/availability_message.hpp"
 #include "forwarder/forwarder.hpp"
 #include "wire/key_message.hpp"
 
@@ -27,18 +28,26 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
                       [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
   faces_.set_interest_handler(*this);
   faces_.add_listener(*this);
+  if (worker_index_ == 0) discovery_agent_ = std::make_unique<DiscoveryAgent>(faces_, &discovery);
+}
+
+void ServingWorker::attach_forwarder(Forwarder& forwarder) {
+  RoutingAgent& routing = forwarder.get_routing_agent();
   if (worker_index_ == 0) {
-    discovery_agent_ = std::make_unique<DiscoveryAgent>(faces_, &discovery);
+    forwarder_ = &forwarder;
+    token_gate_ = &routing.get_token_gate();
     return;
   }
-  directory_service_.emplace(faces_, [this](TimePoint, FaceId face_id, Bytes request) {
+  const auto forward_directory_request = [this](TimePoint, FaceId face_id, Bytes request) {
     // An empty request ends a subscription, so a backlog must not drop it.
     if (request.empty()) {
       channels_->send_to_forwarder(worker_index_, DirectoryMessage{{worker_index_, face_id}});
     } else {
       forward_request(DirectoryMessage{{worker_index_, face_id}, std::move(request)});
     }
-  });
+  };
+  directory_service_.emplace(faces_, forward_directory_request, routing.get_catalog().get_access_policy());
+  token_gate_ = &directory_service_->get_gate();
 }
 
 void ServingWorker::handle_verified_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram,
@@ -167,7 +176,21 @@ void ServingWorker::handle_message(TimePoint /*now*/, FaceId face_id, MessageCha
     if (const auto key = parse_key_message(message))
       forward_request(MismatchNotice{{worker_index_, face_id}, *key});
   } else if (channel == MessageChannel::kReadPosition && message.size() <= kMaxPositionRequestBytes) {
-    forward_request(ReadPositionMessage{{worker_index_, face_id}, {message.begin(), message.end()}});
+    handle_position_request(face_id, message);
+  }
+}
+
+void ServingWorker::handle_position_request(FaceId face_id, ByteSpan bytes) {
+  using Kind = AvailabilityMessage::Kind;
+  const std::optional<AvailabilityMessage> request = parse_availability_message(bytes);
+  if (!request) return;
+  if (!faces_.find_face(face_id)->is_incoming_client() ||
+      token_gate_->allows_generation(face_id, request->key)) {
+    forward_request(ReadPositionMessage{{worker_index_, face_id}, {bytes.begin(), bytes.end()}});
+  } else if (request->kind == Kind::kQuery || request->kind == Kind::kRouterQuery) {
+    // An unknown content gets the same answer.
+    faces_.send_message(face_id, MessageChannel::kReadPosition,
+                        encode_availability_message({{request->key.content_id, 0}, Kind::kAnyOrder}));
   }
 }
 

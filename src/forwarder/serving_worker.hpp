@@ -24,8 +24,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   ServingWorker(const FaceTableOptions& face_options, ContentStore& store, WorkerChannels& channels,
                 RouterDiscovery& discovery, PortScheduler& port_scheduler);
 
-  /// Makes worker 0 drive the forwarder.
-  void attach_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
+  /// Call it before the worker runs. Worker 0 then drives the forwarder.
+  void attach_forwarder(Forwarder& forwarder);
   [[nodiscard]] FaceTable& get_faces() { return faces_; }
   [[nodiscard]] const DiscoveryAgent& get_discovery_agent() const { return *discovery_agent_; }
 
@@ -54,6 +54,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
 
   [[nodiscard]] bool is_expedited(FaceId face_id, const Interest& interest) const;
 
+  void handle_position_request(FaceId face_id, ByteSpan bytes);
+
   /// Returns false after a miss.
   bool answer_from_cache(TimePoint now, FaceId face_id, RequestId request_id, const GenerationKey& key);
   Demand make_demand(FaceId face_id, RequestId request_id, const Interest& interest);
@@ -79,6 +81,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   ContentStore* store_;
   WorkerChannels* channels_;
   Forwarder* forwarder_ = nullptr;
+  TokenGate* token_gate_ = nullptr;
   FaceTable faces_;
   ServiceAgent service_agent_;
   ReferralService referral_service_;

@@ -161,6 +161,15 @@ Options convert_options(const rankcast_options* given_options) {
       options.on_progress(options.user_data, &converted_progress);
     };
   }
+  converted.console_key = convert_optional_text(options.console_key);
+  if (options.get_token != nullptr) {
+    converted.get_token = [options](const std::string& console_public_key) {
+      std::array<char, RANKCAST_TOKEN_SIZE + 1> text{};
+      if (options.get_token(options.user_data, console_public_key.c_str(), text.data()))
+        return std::string(text.data());
+      throw Exception(Status::kNotEntitled, text[0] != '\0' ? text.data() : "get_token has returned false");
+    };
+  }
   if (options.on_outcome != nullptr) {
     converted.on_outcome = [options](const Outcome& outcome) {
       options.on_outcome(options.user_data, static_cast<rankcast_status>(outcome.status),
@@ -222,6 +231,21 @@ rankcast_status rankcast_uninstall_component(const char* output_path, const char
   return client::change_output([&] {
     return client::uninstall_component(check_pointer(output_path, "output_path"),
                                        check_pointer(name, "name"));
+  });
+}
+
+rankcast_status rankcast_generate_console_key(char* console_key) {
+  return catch_errors([&] {
+    client::copy_to_buffer(client::generate_console_key(), check_pointer(console_key, "console_key"),
+                           RANKCAST_CONSOLE_KEY_SIZE);
+  });
+}
+
+rankcast_status rankcast_derive_console_public_key(const char* console_key, char* console_public_key) {
+  return catch_errors([&] {
+    client::copy_to_buffer(client::derive_console_public_key(check_pointer(console_key, "console_key")),
+                           check_pointer(console_public_key, "console_public_key"),
+                           RANKCAST_CONSOLE_KEY_SIZE);
   });
 }
 

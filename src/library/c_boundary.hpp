@@ -36,6 +36,11 @@ Value* check_pointer(Value* pointer, const char* parameter_name) {
   return pointer;
 }
 
+/// `buffer` has `size_bytes`, which exceed the size of `text`.
+inline void copy_to_buffer(const std::string& text, char* buffer, size_t size_bytes) {
+  buffer[text.copy(buffer, size_bytes - 1)] = '\0';
+}
+
 inline std::string convert_optional_text(const char* text) { return text != nullptr ? text : ""; }
 
 inline std::vector<std::string> convert_list(const char* const* list) {

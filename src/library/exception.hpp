@@ -7,8 +7,10 @@
 
 namespace rankcast::client {
 
-/// Both enumerations use the exit codes as their values.
-inline Status to_status(ErrorCode code) { return static_cast<Status>(code); }
+/// Both enumerations use the exit codes as their values, except that Status::kCancelled has 8.
+inline Status to_status(ErrorCode code) {
+  return code == ErrorCode::kNotEntitled ? Status::kNotEntitled : static_cast<Status>(code);
+}
 
 template <class Value>
 Value unwrap_result(Result<Value> result) {

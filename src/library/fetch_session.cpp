@@ -103,6 +103,9 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   FetchOptions fetch_options = convert_options(options);
   fetch_options.keep_alive_time = keep_alive_time;
   fetch_options.resolve = make_resolve_options(file_system_, options);
+  if (options.get_token && fetch_options.trust_store->find_restriction(
+                               unwrap_result(parse_content_reference(options.name)).name) != nullptr)
+    fetch_options.credentials = token_renewer_.emplace(connection.get_loop(), options).get_credentials();
   output_ = unwrap_result(make_output(options));
   if (!changed_output_path_.empty() && (options.waits_for_release || options.after_channel_version > 0))
     wait_lock_ = StateDirectory::lock_waiting_fetch(file_system_, changed_output_path_);

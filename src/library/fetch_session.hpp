@@ -3,6 +3,7 @@
 
 #include "client/file_output.hpp"
 #include "library/connection.hpp"
+#include "library/token_renewer.hpp"
 #include "runtime/thread_pool_executor.hpp"
 #include "update/commit/staging_removal.hpp"
 #include "update/outputs/memory_output.hpp"
@@ -58,6 +59,7 @@ class FetchSession {
   Connection* connection_;
   FileSystem& file_system_ = get_platform().get_file_system();
   ThreadPoolExecutor executor_;
+  std::optional<TokenRenewer> token_renewer_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
   std::string later_version_name_;

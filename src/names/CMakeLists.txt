@@ -1,1 +1,1 @@
-rankcast_add_library(names rankcast_routing)
+rankcast_add_library(names rankcast_entitlement rankcast_routing)

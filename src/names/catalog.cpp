@@ -19,6 +19,8 @@ bool replaces_entry(const CatalogEntry& later, const CatalogEntry& earlier) {
 void Catalog::set_trust_store(TrustStore trust_store) {
   for (auto name = names_.begin(); name != names_.end(); ++name) note_change(name);
   trust_store_ = std::move(trust_store);
+  access_policy_->set_trust_store(trust_store_);
+  for (const auto& [content_id, name] : names_by_content_) update_access_policy(content_id);
   ++revision_;
 }
 
@@ -453,8 +455,10 @@ void Catalog::add_record(NameMap::iterator name, const RecordPointer& record) {
   note_change(name);
   remove_from_indexes(name);
   records.add_record(record);
-  for (const auto& manifest : records.list_manifests())
+  for (const auto& manifest : records.list_manifests()) {
     names_by_content_.emplace(manifest->content_id, name->first);
+    update_access_policy(manifest->content_id);
+  }
   if (const ChannelPointer* pointer = records.find_channel_pointer())
     channels_by_target_.emplace(pointer->target.name, name->first);
 }
@@ -479,10 +483,27 @@ void Catalog::drop_record(const NameRecord& record, std::span<const NodeId> orig
 }
 
 void Catalog::remove_from_indexes(NameMap::iterator name) {
-  for (const auto& manifest : name->second.records.list_manifests())
+  for (const auto& manifest : name->second.records.list_manifests()) {
     names_by_content_.erase({manifest->content_id, name->first});
+    update_access_policy(manifest->content_id);
+  }
   if (const ChannelPointer* pointer = name->second.records.find_channel_pointer())
     channels_by_target_.erase({pointer->target.name, name->first});
+}
+
+// A key that only the origins reject stops the service of a content elsewhere, and must not lift a
+// restriction.
+void Catalog::update_access_policy(const ContentId& content_id) {
+  if (!access_policy_->is_active()) return;
+  AccessPolicy::Manifests manifests;
+  visit_manifests(content_id, [&](const auto& manifest) {
+    const bool is_restricted = trust_store_.find_restriction(manifest->name) != nullptr;
+    if (is_restricted ? trust_store_.is_key_trusted(manifest->publisher_key, manifest->name)
+                      : is_trusted(*manifest))
+      manifests.push_back(manifest);
+    return true;
+  });
+  access_policy_->set_manifests(content_id, std::move(manifests));
 }
 
 bool Catalog::has_untrusted_entry(const NameState& name) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "content/trust_store.hpp"
+#include "entitlement/access_policy.hpp"
 #include "names/catalog_messages.hpp"
 #include "names/version_set.hpp"
 #include "names/voter_set.hpp"
@@ -31,10 +32,13 @@ struct LogState {
 /// any order. Only trusted manifests are served.
 class Catalog {
  public:
-  explicit Catalog(TrustStore trust_store) : trust_store_(std::move(trust_store)) {}
+  explicit Catalog(TrustStore trust_store) { set_trust_store(std::move(trust_store)); }
 
   void set_trust_store(TrustStore trust_store);
   [[nodiscard]] const TrustStore& get_trust_store() const { return trust_store_; }
+
+  /// It follows each change of the records or of the trust, before the call that makes the change returns.
+  [[nodiscard]] std::shared_ptr<const AccessPolicy> get_access_policy() const { return access_policy_; }
 
   /// Returns whether this node trusts the key for `name`, and no majority of the origins rejects it there.
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
@@ -211,6 +215,7 @@ class Catalog {
   bool intern_record(CatalogEntry& entry, SignatureCheck check);
   void add_record(NameMap::iterator name, const RecordPointer& record);
   void remove_from_indexes(NameMap::iterator name);
+  void update_access_policy(const ContentId& content_id);
 
   static bool has_untrusted_entry(const NameState& name);
 
@@ -218,6 +223,7 @@ class Catalog {
   void note_change(NameMap::const_iterator name);
 
   TrustStore trust_store_;
+  std::shared_ptr<AccessPolicy> access_policy_ = std::make_shared<AccessPolicy>();
   NameMap names_;
 
   /// Indexes the current manifests. The views are keys of `names_`.

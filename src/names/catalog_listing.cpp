@@ -12,13 +12,15 @@ bool is_listed_publicly(const Manifest& manifest) {
 
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
                                                 std::string_view name_prefix, ListingAudience audience) {
-  if (is_hidden_name(name, name_prefix, audience)) return {};
+  if (is_hidden_name(catalog, name, name_prefix, audience)) return {};
   const RecordSet& own_records = catalog.get_records(name);
   const ChannelPointer* pointer = own_records.find_channel_pointer();
   if (pointer != nullptr &&
       (!catalog.is_key_trusted(pointer->publisher_key, name) || catalog.resolve_reference({name}).empty()))
     return {};
   const ContentReference target = own_records.follow_channel({.name = name});
+  if (audience == ListingAudience::kClient && catalog.get_trust_store().is_restricted_from(target.name, name))
+    return {};
   std::vector<RecordPointer> records;
   for (const RecordPointer& record : catalog.get_records(target.name).get_records()) {
     const Manifest* manifest = record->get_manifest();

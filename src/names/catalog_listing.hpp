@@ -10,8 +10,12 @@ namespace rankcast {
 /// Only a publisher sees aliases, names under embargo, and those of an untrusted key, which it can unpublish.
 enum class ListingAudience : uint8_t { kClient, kPublisher };
 
-inline bool is_hidden_name(std::string_view name, std::string_view name_prefix, ListingAudience audience) {
-  return audience == ListingAudience::kClient && is_internal_name(name) && !is_internal_name(name_prefix);
+/// Only a prefix under the same restriction lists a restricted name, so a page does not depend on a token.
+inline bool is_hidden_name(const Catalog& catalog, std::string_view name, std::string_view name_prefix,
+                           ListingAudience audience) {
+  return audience == ListingAudience::kClient &&
+         ((is_internal_name(name) && !is_internal_name(name_prefix)) ||
+          catalog.get_trust_store().is_restricted_from(name, name_prefix));
 }
 
 /// Returns the manifests of `name`, or the record of a channel and the manifest of its target.

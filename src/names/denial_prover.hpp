@@ -4,10 +4,10 @@
 #include <deque>
 #include <list>
 
+#include "base/rate_limiter.hpp"
 #include "names/denial_proof.hpp"
 #include "names/directory_messages.hpp"
 #include "names/query_forwarder.hpp"
-#include "names/rate_limiter.hpp"
 
 namespace rankcast {
 

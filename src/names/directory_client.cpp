@@ -33,6 +33,8 @@ Result<> check_status(const DirectoryRequest& request, const DirectoryReply& rep
                         is_unknown ? "the origins have no record of the name" : state);
     case DirectoryStatus::kUntrusted:
       return make_error(ErrorCode::kUntrusted, "the server does not trust the publisher key");
+    case DirectoryStatus::kNotEntitled:
+      return make_error(ErrorCode::kNotEntitled, "no token was given (--token)");
     case DirectoryStatus::kUnconfirmed:
       break;
     case DirectoryStatus::kLoading:
@@ -146,9 +148,31 @@ void DirectoryClient::handle_message(TimePoint now, FaceId face_id, MessageChann
     // The path has said nothing about the name, so it still counts as not having answered.
     if (!path.reply) path.result = check_status(request_, *reply);
     schedule_retry(now, path);
+  } else if (reply && reply->status == DirectoryStatus::kNotEntitled) {
+    handle_refusal(now, face_id, *reply);
   } else {
-    handle_reply(now, path, std::move(reply));
+    const Result<> result = reply
+                                ? accept_reply(*reply)
+                                : make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
+    handle_reply(now, path, std::move(reply), result);
   }
+}
+
+void DirectoryClient::handle_refusal(TimePoint now, FaceId face_id, const DirectoryReply& reply) {
+  Path& path = paths_.at(face_id);
+  Result<> result = check_status(request_, reply);
+  if (presenter_ != nullptr && presenter_->has_credentials()) {
+    const std::optional<std::string> cause = presenter_->handle_refusal(
+        face_id,
+        request_.operation == DirectoryOperation::kList ? request_.name_prefix : request_.reference.name);
+    if (!cause) {
+      if (!path.reply) path.result = make_error(ErrorCode::kUnavailable, "waiting for a token");
+      schedule_retry(now, path);
+      return;
+    }
+    result.error().message = *cause;
+  }
+  handle_reply(now, path, DirectoryReply{reply.request_id, reply.status}, result);
 }
 
 Result<> DirectoryClient::accept_reply(const DirectoryReply& reply) {
@@ -164,9 +188,8 @@ Result<> DirectoryClient::accept_reply(const DirectoryReply& reply) {
   return row_result;
 }
 
-void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply) {
-  const Result<> result = reply ? accept_reply(*reply)
-                                : make_error(ErrorCode::kUntrusted, "the reply or its manifest is malformed");
+void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply,
+                                   const Result<>& result) {
   if (reply && reply->status == DirectoryStatus::kLoading && request_.operation == DirectoryOperation::kList)
     load_progress_ = std::max(load_progress_, reply->confirmation_count);
   const bool is_final = !reply || reply->freshness != Freshness::kProvisional;
@@ -276,6 +299,13 @@ Result<> DirectoryClient::verify_key(const PublicKey& public_key, const std::str
   return trust_store_.verify_key(public_key, name);
 }
 
+std::optional<Error> DirectoryClient::check_token_prefix(const std::string& name) const {
+  if (presenter_ == nullptr || trust_store_.find_restriction(name) == nullptr) return std::nullopt;
+  const std::optional<std::string> cause = presenter_->find_prefix_mismatch(name);
+  if (!cause) return std::nullopt;
+  return Error{ErrorCode::kNotEntitled, fmt::format("{} is restricted: {}", name, *cause)};
+}
+
 std::string DirectoryClient::get_path_status(FaceId face_id) const {
   const FaceInfo* face = faces_->find_face(face_id);
   if (face == nullptr) return "no response";
@@ -294,7 +324,8 @@ std::string DirectoryClient::get_path_status(FaceId face_id) const {
 bool DirectoryClient::has_refused_name(FaceId face_id) const {
   const auto path = paths_.find(face_id);
   return path != paths_.end() && path->second.reply &&
-         path->second.reply->status == DirectoryStatus::kUntrusted;
+         (path->second.reply->status == DirectoryStatus::kUntrusted ||
+          path->second.reply->status == DirectoryStatus::kNotEntitled);
 }
 
 bool DirectoryClient::has_denial() const {
@@ -332,7 +363,7 @@ ErrorCode DirectoryClient::get_timeout_error_code() const {
   return path == nullptr ? ErrorCode::kUnavailable : path->result.error().code;
 }
 
-/// Prefers kUntrusted to kNotFound, and that to kUnavailable.
+/// The order of preference is kNotEntitled, kUntrusted, kNotFound and kUnavailable.
 const DirectoryClient::Path* DirectoryClient::find_most_specific_failure() const {
   const Path* failed_path = nullptr;
   for (const auto& [face_id, path] : paths_) {
@@ -357,10 +388,9 @@ std::optional<Error> DirectoryClient::find_definite_error(TimePoint now) const {
 Error DirectoryClient::describe_error(const Error& error) const {
   const std::string subject =
       request_.operation == DirectoryOperation::kList ? request_.name_prefix : to_string(request_.reference);
-  return Error{.code = error.code,
-               .message = fmt::format("{} is {}: {}", subject,
-                                      error.code == ErrorCode::kNotFound ? "not found" : "not trusted",
-                                      error.message)};
+  const char* state = error.code == ErrorCode::kNotFound ? "not found" : "not trusted";
+  if (error.code == ErrorCode::kNotEntitled) state = "restricted";
+  return Error{.code = error.code, .message = fmt::format("{} is {}: {}", subject, state, error.message)};
 }
 
 }  // namespace rankcast

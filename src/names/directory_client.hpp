@@ -6,7 +6,7 @@
 
 #include "base/random.hpp"
 #include "content/trust_store.hpp"
-#include "face/face_table.hpp"
+#include "entitlement/token_presenter.hpp"
 #include "names/directory_messages.hpp"
 
 namespace rankcast {
@@ -29,6 +29,9 @@ class DirectoryClient : public FaceListener {
   /// Applies to the next operation.
   void set_trust_store(TrustStore trust_store) { trust_store_ = std::move(trust_store); }
 
+  /// `presenter` explains each refusal, or defers it. It must outlive the client.
+  void set_token_presenter(TokenPresenter& presenter) { presenter_ = &presenter; }
+
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
@@ -44,11 +47,13 @@ class DirectoryClient : public FaceListener {
   /// Returns why the face has not produced a result, such as "no response" or "no route to an origin".
   [[nodiscard]] std::string get_path_status(FaceId face_id) const;
 
-  /// Returns whether the server has said that it does not trust the name, and so serves none of its content.
+  /// Returns whether the server has said that it does not trust the name or the token, and so serves none of
+  /// its content.
   [[nodiscard]] bool has_refused_name(FaceId face_id) const;
 
-  /// Returns the code to report at the caller's timeout: kUntrusted if a path has sent a refused manifest,
-  /// otherwise kNotFound if a path has denied the name, otherwise kUnavailable.
+  /// Returns the code to report at the caller's timeout: kNotEntitled if a path has refused the token,
+  /// otherwise kUntrusted if a path has sent a refused manifest, otherwise kNotFound if a path has denied the
+  /// name, otherwise kUnavailable.
   [[nodiscard]] ErrorCode get_timeout_error_code() const;
 
   /// Returns false while the result rests only on the last records that the paths know.
@@ -111,6 +116,9 @@ class DirectoryClient : public FaceListener {
 
   /// With an empty trust store, every operation but kResolve accepts any key.
   [[nodiscard]] Result<> verify_key(const PublicKey& public_key, const std::string& name) const;
+
+  /// A token can cover a channel, and not its target.
+  [[nodiscard]] std::optional<Error> check_token_prefix(const std::string& name) const;
   [[nodiscard]] bool requires_denial_proof() const { return request_.denial_nonce != 0; }
   [[nodiscard]] Role get_role() const { return faces_->get_options().role; }
   [[nodiscard]] const DirectoryRequest& get_request() const { return request_; }
@@ -132,9 +140,10 @@ class DirectoryClient : public FaceListener {
 
   /// Takes the rows, and returns the path's result.
   Result<> accept_reply(const DirectoryReply& reply);
+  void handle_refusal(TimePoint now, FaceId face_id, const DirectoryReply& reply);
 
   /// `reply` is empty if it was malformed.
-  void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply);
+  void handle_reply(TimePoint now, Path& path, std::optional<DirectoryReply> reply, const Result<>& result);
 
   /// Returns the networks of which one must prove a denial. Without any, none has to.
   [[nodiscard]] std::vector<PublicKey> list_root_keys() const;
@@ -145,6 +154,7 @@ class DirectoryClient : public FaceListener {
   [[nodiscard]] const Path* find_most_specific_failure() const;
 
   FaceTable* faces_;
+  TokenPresenter* presenter_ = nullptr;
   TrustStore trust_store_;
   SecureRandom nonce_random_;
   DirectoryRequest request_;

@@ -95,7 +95,7 @@ std::optional<DirectoryReply> parse_directory_reply(ByteSpan bytes) {
   ByteReader reader(bytes.subspan(2));
   DirectoryReply reply{
       .request_id = reader.read_varint(),
-      .status = read_extensible_enum(reader, DirectoryStatus::kUndecided, DirectoryStatus::kOverloaded),
+      .status = read_extensible_enum(reader, DirectoryStatus::kNotEntitled, DirectoryStatus::kOverloaded),
       .freshness = reader.read_enum(Freshness::kConfirmed),
       .confirmation_count = reader.read_varint<uint16_t>(),
       .origin_count = reader.read_varint<uint16_t>(),

@@ -36,7 +36,8 @@ enum class DirectoryStatus : uint8_t {
   kUnconfirmed,  ///< Too few origins have confirmed a denial or a listing.
   kLoading,      ///< The server has no report from any origin yet.
   kOverloaded,
-  kUndecided,  ///< The server knows no such publication, but only a minority may have its record.
+  kUndecided,    ///< The server knows no such publication, but only a minority may have its record.
+  kNotEntitled,  ///< The name is restricted, and the client has proved no token for it.
 };
 
 enum class Freshness : uint8_t {

@@ -15,12 +15,28 @@ constexpr size_t kMaxClientBacklogBytes = size_t{64} * 1024;
 
 }  // namespace
 
-DirectoryService::DirectoryService(FaceTable& faces, RequestHandler forward_request)
-    : faces_(&faces), forward_request_(std::move(forward_request)) {
+DirectoryService::DirectoryService(FaceTable& faces, RequestHandler forward_request,
+                                   std::shared_ptr<const AccessPolicy> policy)
+    : faces_(&faces), forward_request_(std::move(forward_request)), gate_(faces, std::move(policy), *this) {
   faces.add_listener(*this);
 }
 
 void DirectoryService::send_reply(FaceId face_id, ByteSpan reply) {
+  const auto request = restricted_requests_.find(face_id);
+  if (request != restricted_requests_.end() &&
+      gate_.check_name(face_id, request->second.name) != Access::kAllowed) {
+    request->second.needs_forwarding = true;
+  } else {
+    send_message(face_id, reply);
+  }
+}
+
+void DirectoryService::send_status(FaceId face_id, uint64_t request_id, DirectoryStatus status) {
+  if (status == DirectoryStatus::kNotEntitled) ++refusal_count_;
+  send_message(face_id, encode_directory_reply({.request_id = request_id, .status = status}));
+}
+
+void DirectoryService::send_message(FaceId face_id, ByteSpan reply) {
   const FaceInfo* face = faces_->find_face(face_id);
   if (face == nullptr) return;
   if (face->remote_role == Role::kClient && faces_->get_message_backlog(face_id) > kMaxClientBacklogBytes) {
@@ -34,6 +50,8 @@ void DirectoryService::collect_metrics(MetricList& metrics) const {
   metrics.add_drop_counter("directory_malformed", malformed_count_);
   metrics.add_drop_counter("directory_rate_limit", rate_limited_count_);
   metrics.add_drop_counter("directory_backlog", backlog_drop_count_);
+  metrics.add_drop_counter("restricted_name", refusal_count_);
+  gate_.collect_metrics(metrics);
 }
 
 void DirectoryService::handle_message(TimePoint now, FaceId face_id, MessageChannel channel,
@@ -42,16 +60,47 @@ void DirectoryService::handle_message(TimePoint now, FaceId face_id, MessageChan
   const std::optional<DirectoryRequest> request = parse_directory_request(message);
   if (!request) {
     ++malformed_count_;
-  } else if (admit_request(now, face_id, *request)) {
-    forward_request_(now, face_id, Bytes(message.begin(), message.end()));
-  } else {
+    return;
+  }
+  if (!admit_request(now, face_id, *request)) {
     ++rate_limited_count_;
-    send_reply(face_id, encode_directory_reply(
-                            {.request_id = request->request_id, .status = DirectoryStatus::kOverloaded}));
+    send_status(face_id, request->request_id, DirectoryStatus::kOverloaded);
+    return;
+  }
+  // A backlog can drop the new request, so it cannot be what ends the subscription to a restricted name.
+  if (restricted_requests_.erase(face_id) > 0) forward_request_(now, face_id, {});
+  const std::string& name =
+      request->operation == DirectoryOperation::kList ? request->name_prefix : request->reference.name;
+  Bytes bytes(message.begin(), message.end());
+  if (faces_->find_face(face_id)->is_incoming_client() && gate_.is_restricted(name)) {
+    restricted_requests_[face_id] = {request->request_id, name, std::move(bytes)};
+    handle_token_result(now, face_id);
+  } else {
+    forward_request_(now, face_id, std::move(bytes));
   }
 }
 
+void DirectoryService::handle_token_result(TimePoint now, FaceId face_id) {
+  const auto item = restricted_requests_.find(face_id);
+  if (item == restricted_requests_.end()) return;
+  RestrictedRequest& request = item->second;
+  const Access access = gate_.check_name(face_id, request.name);
+  if (access == Access::kRefused) {
+    handle_token_expiry(face_id);
+  } else if (access == Access::kAllowed && std::exchange(request.needs_forwarding, false)) {
+    forward_request_(now, face_id, request.message);
+  }
+}
+
+void DirectoryService::handle_token_expiry(FaceId face_id) {
+  const auto item = restricted_requests_.find(face_id);
+  if (item == restricted_requests_.end()) return;
+  item->second.needs_forwarding = true;
+  send_status(face_id, item->second.request_id, DirectoryStatus::kNotEntitled);
+}
+
 void DirectoryService::handle_face_down(TimePoint now, FaceId face_id) {
+  restricted_requests_.erase(face_id);
   if (face_limiters_.erase(face_id) > 0) forward_request_(now, face_id, {});
 }
 

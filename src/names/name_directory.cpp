@@ -231,6 +231,10 @@ DirectoryReply NameDirectory::make_name_reply(const OpenRequest& open,
                                               std::span<const OriginReport> reports) const {
   const ContentReference& reference = open.request.reference;
   DirectoryReply reply = count_confirmations(open.request, reports);
+  const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
+  if (pointer != nullptr && !open.is_from_publisher &&
+      catalog_->get_trust_store().is_restricted_from(pointer->target.name, reference.name))
+    return {.request_id = reply.request_id, .status = DirectoryStatus::kNotEntitled};
   reply.rows = find_rows(reference.name, open);
   if (has_read_quorum(reply) && is_record_replicated(*catalog_, reference.name, reports) &&
       is_record_replicated(*catalog_, catalog_->get_records(reference.name).follow_channel(reference).name,
@@ -285,7 +289,7 @@ std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest&
   size_t size_bytes = 0;
   for (const std::string* name = catalog_->find_next_name(request.name_prefix, request.after_name);
        name != nullptr; name = catalog_->find_next_name(request.name_prefix, *name)) {
-    if (is_hidden_name(*name, request.name_prefix, audience)) continue;
+    if (is_hidden_name(*catalog_, *name, request.name_prefix, audience)) continue;
     page_names.emplace_back(*name);
     std::vector<DirectoryRow> rows;
     for (const RecordPointer& record : list_visible_records(*catalog_, *name, request.name_prefix, audience))

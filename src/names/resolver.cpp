@@ -229,6 +229,9 @@ void Resolver::save_channel_record() {
 
 std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
   if (!state_result_) return state_result_.error();
+  if (newest_manifest_) {
+    if (std::optional<Error> error = check_token_prefix(newest_manifest_->name)) return error;
+  }
   // A launcher that waits for the next version must also see the rollback that follows a withdrawal.
   if (is_waiting() && !newest_manifest_) return std::nullopt;
   // A router can replay both a manifest and its withdrawal, although the name has been published again.

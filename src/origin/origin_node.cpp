@@ -152,7 +152,13 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   std::shared_ptr<const Manifest> find_served_manifest(const GenerationKey& key) override {
-    return inventory_.find_served_manifest(key.content_id, key.index);
+    const auto manifest = inventory_.find_served_manifest(key.content_id, key.index);
+    // The gate knows only the restricted contents of the catalog, which can be behind or ahead of the store.
+    const Catalog& catalog = routing_.get_catalog();
+    const bool is_unguarded = manifest &&
+                              catalog.get_trust_store().find_restriction(manifest->name) != nullptr &&
+                              !catalog.get_records(manifest->name).find_manifest(get_reference(*manifest));
+    return is_unguarded ? nullptr : manifest;
   }
 
   std::shared_ptr<const Manifest> find_replicated_manifest(const GenerationKey& key) override {

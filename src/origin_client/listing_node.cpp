@@ -26,6 +26,8 @@ ListingNode::ListingNode(ListingOptions options) : options_(std::move(options)),
     lister->list_names(std::get<std::string>(options_.query), store_result);
     client_ = std::move(lister);
   }
+  presenter_.set_credentials(options_.credentials);
+  client_->set_token_presenter(presenter_);
 }
 
 TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
@@ -38,7 +40,7 @@ TimePoint ListingNode::poll(TimePoint now, DatagramSink& sink) {
     // A TCP session is anonymous, so it would give a publisher an incomplete listing.
     open_faces(TransportProtocol::kTcp);
   }
-  const TimePoint client_deadline = client_->poll(now);
+  const TimePoint client_deadline = std::min({presenter_.poll(now), client_->poll(now)});
   if (std::exchange(page_count_, client_->get_page_count()) != client_->get_page_count())
     progress_time_ = now;
   if (std::exchange(load_progress_, client_->get_load_progress()) != client_->get_load_progress())

@@ -16,7 +16,8 @@ struct ListingOptions {
   std::vector<OriginEndpoint> endpoints;
   TrustStore trust_store;  ///< If empty, any valid signature is accepted.
   ListingQuery query;
-  Duration timeout = 60s;  ///< The longest wait for one page.
+  Duration timeout = 60s;                    ///< The longest wait for one page.
+  std::shared_ptr<Credentials> credentials;  ///< For a restricted name or prefix.
 };
 
 class ListingNode final : public Node {
@@ -46,6 +47,7 @@ class ListingNode final : public Node {
 
   ListingOptions options_;
   FaceTable faces_;
+  TokenPresenter presenter_{faces_};
   std::unique_ptr<DirectoryClient> client_;
   std::vector<FaceId> face_ids_;  ///< One per endpoint over UDP, and later as many over TCP.
   TimePoint start_time_ = kNoDeadline;

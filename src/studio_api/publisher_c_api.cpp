@@ -16,6 +16,10 @@ struct rankcast_publisher : studio::Publisher {
   using Publisher::Publisher;
 };
 
+struct rankcast_token_issuer : studio::TokenIssuer {
+  using TokenIssuer::TokenIssuer;
+};
+
 namespace {
 
 /// A program that was compiled with an earlier header has only `earlier_size_bytes` of the fields.
@@ -193,3 +197,23 @@ rankcast_status rankcast_list_channel_history(const rankcast_publisher* publishe
     }
   });
 }
+
+rankcast_status rankcast_create_token_issuer(const char* issuer_key_path, rankcast_token_issuer** issuer) {
+  return catch_errors([&] {
+    *check_pointer(issuer, "issuer") = nullptr;
+    *issuer = new rankcast_token_issuer(check_pointer(issuer_key_path, "issuer_key_path"));
+  });
+}
+
+rankcast_status rankcast_issue_token(const rankcast_token_issuer* issuer, const char* name_prefix,
+                                     const char* console_public_key, double lifetime_s, char* token) {
+  return catch_errors([&] {
+    const std::string text = check_pointer(issuer, "issuer")
+                                 ->issue_token(check_pointer(name_prefix, "name_prefix"),
+                                               check_pointer(console_public_key, "console_public_key"),
+                                               std::chrono::duration<double>(lifetime_s));
+    rankcast::client::copy_to_buffer(text, check_pointer(token, "token"), RANKCAST_TOKEN_SIZE);
+  });
+}
+
+void rankcast_destroy_token_issuer(rankcast_token_issuer* issuer) { delete issuer; }

@@ -52,7 +52,8 @@ class VersionSelector {
   [[nodiscard]] bool is_exported(const PublicationInfo& publication) const {
     const NameRecord& record = publication.records.front();
     return has_name_prefix(record.get_name(), options_->name_prefix) &&
-           options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name());
+           options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name()) &&
+           options_->trust_store->find_restriction(record.get_name()) == nullptr;
   }
 
   MirroredVersion* find_version(const ContentReference& reference) {

@@ -22,10 +22,12 @@ bool fetch_listed_content(const PublisherContext& context, const Manifest& manif
   const auto check_cancellation = [&](TimePoint /*now*/, FetchNode& node) {
     if (*context.is_cancelled) node.cancel_fetch();
   };
-  const OutputFetcher fetcher{context.origins, trust_store, context.timeout, check_cancellation,
-                              EmbargoPolicy::kAccept};
+  const OutputFetcher fetcher{context.origins,        trust_store,
+                              context.timeout,        check_cancellation,
+                              EmbargoPolicy::kAccept, make_publisher_credentials(context.private_key)};
   const auto result = fetcher.fetch_content(to_string(get_reference(manifest)), make_output);
-  if (!result && result.error().code != ErrorCode::kNotFound && result.error().code != ErrorCode::kUntrusted)
+  if (!result && result.error().code != ErrorCode::kNotFound &&
+      result.error().code != ErrorCode::kUntrusted && result.error().code != ErrorCode::kNotEntitled)
     throw CommandError(result.error());
   return result.has_value();
 }

@@ -23,14 +23,17 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
   trust_store->add_key(derive_public_key(options.private_key));
   // The file of an earlier publisher key can name an earlier network key.
   if (options.faces.identity) trust_store->add_alternative_root_key(options.faces.identity->get_root_key());
-  return {options.origins, trust_store, options.timeout,
+  return {options.origins,
+          trust_store,
+          options.timeout,
           [&progress](TimePoint /*now*/, FetchNode& node) {
             progress.begin_step("reading the base", 0);
             if (!progress.add_completed_bytes(node.get_counters().generations_verified * kGenerationBytes)) {
               node.cancel_fetch();
             }
           },
-          EmbargoPolicy::kAccept};
+          EmbargoPolicy::kAccept,
+          make_publisher_credentials(options.private_key)};
 }
 
 ContentFetcher make_content_fetcher(const OutputFetcher& fetcher, const ContentReference& reference) {

@@ -73,12 +73,14 @@ enum class MessageChannel : uint8_t {
   kReadPosition = 7,  ///< Where a client should start a long range.
   kRollout = 8,       ///< Fetch reports of clients, and surveys between nodes.
   kService = 10,      ///< The demand of a client, and its turn at a full port.
+  kEntitlement = 11,  ///< The exchange in which a client proves its token.
 };
 
 inline bool is_open_to_clients(MessageChannel channel) {
   return channel == MessageChannel::kDirectory || channel == MessageChannel::kIntegrity ||
          channel == MessageChannel::kDiscovery || channel == MessageChannel::kReadPosition ||
-         channel == MessageChannel::kRollout || channel == MessageChannel::kService;
+         channel == MessageChannel::kRollout || channel == MessageChannel::kService ||
+         channel == MessageChannel::kEntitlement;
 }
 
 /// No release opens these channels to clients, so their use ends a client's session.

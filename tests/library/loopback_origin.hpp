@@ -14,6 +14,12 @@ namespace rankcast {
 
 inline constexpr PrivateKey kPrivateKey{{1}};
 inline constexpr NetworkKey kNetworkKey{{2}};
+inline constexpr PrivateKey kLoopbackRestrictedKey{{103}};
+inline constexpr PrivateKey kLoopbackIssuerKey{{104}};
+
+inline Restriction make_loopback_restriction() {
+  return {"/paid", derive_public_key(kLoopbackRestrictedKey), derive_public_key(kLoopbackIssuerKey)};
+}
 
 class LoopbackOrigin {
  public:
@@ -24,6 +30,7 @@ class LoopbackOrigin {
                           .origin_count = origin_count};
     options.peers = peers;
     options.trust_store.add_key(derive_public_key(kPrivateKey));
+    options.trust_store.add_restriction(make_loopback_restriction());
     node_ = OriginNode::open(options, file_system_, executor_).value();
     UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
     address_ = socket.get_local_address();

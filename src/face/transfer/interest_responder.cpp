@@ -1,6 +1,13 @@
 #include "face/transfer/interest_responder.hpp"
 
 namespace rankcast {
+namespace {
+
+/// The reason is that of an unknown content. The delay is about the time that a client needs to prove a
+/// token.
+constexpr Nack kRestrictedContentNack{NackReason::kNoRoute, 100ms};
+
+}  // namespace
 
 bool InterestResponder::handle_frame(TimePoint /*now*/, const ContentFrame& frame) {
   content_id_ = frame.content_id;
@@ -17,6 +24,8 @@ bool InterestResponder::handle_frame(TimePoint now, InterestFrame frame) {
              context_->get_parameters(info_->remote_role).max_open_interests) {
     context_->counters.count_drop(FaceDropReason::kInterestLimit);
     reject_interest(now, frame.request_id, {NackReason::kOverloaded});
+  } else if (!is_allowed(frame.interest.key)) {
+    reject_interest(now, frame.request_id, kRestrictedContentNack);
   } else {
     context_->interest_handler->handle_interest(now, face_id_, frame.request_id, frame.interest);
   }
@@ -43,6 +52,10 @@ void InterestResponder::answer_interest(TimePoint now, RequestId request_id,
                                         std::shared_ptr<const SliceSource> source) {
   OpenInterest* open_interest = answers_->find_interest(request_id);
   if (open_interest == nullptr) return;
+  if (!is_allowed(open_interest->interest.key)) {
+    reject_interest(now, request_id, kRestrictedContentNack);
+    return;
+  }
   if (source->may_omit_stripes()) AnswerQueue::truncate_interest(*open_interest, source->get_ranks());
   if (context_->options.hooks.wrap_source) source = context_->options.hooks.wrap_source(std::move(source));
   answers_->answer_interest(*open_interest, std::move(source));

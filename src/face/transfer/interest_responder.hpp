@@ -37,6 +37,10 @@ class InterestResponder {
   [[nodiscard]] TimePoint get_resume_time() const { return throttle_.get_resume_time(); }
 
  private:
+  [[nodiscard]] bool is_allowed(const GenerationKey& key) const {
+    return !context_->client_filter || !info_->is_incoming_client() || context_->client_filter(face_id_, key);
+  }
+
   FaceContext* context_;
   FaceId face_id_;
   const FaceInfo* info_;

@@ -3,9 +3,9 @@
 
 #include <unordered_map>
 
+#include "base/rate_limiter.hpp"
 #include "face/face_table.hpp"
 #include "forwarder/worker_channels.hpp"
-#include "names/rate_limiter.hpp"
 
 namespace rankcast {
 

@@ -1,0 +1,41 @@
+# Entitlements
+
+## Problem
+
+Anybody could list and download every released build at the studio's cost. [docs/entitlements.md](../docs/entitlements.md) has the threat model. Four facts constrained the design:
+
+- Routers of 0.4.0 serve every record whose key they trust, and must parse every log entry, or their checkpoints stop matching for all names.
+- A worker answers from its memory cache by content ID, without the catalog.
+- An observer can compute all keys of a client's session, and can move that session to its own address.
+- 20,000 consoles per second on 8 cores leave 400 µs for each.
+
+## How a router learns of a restriction
+
+| Option | Result |
+|---|---|
+| A setting `restrict = PREFIX` | Rejected. It fails open: a router that lacks it, or has 0.4.0, serves the names |
+| A new record type, or a flag in the manifest | Rejected. 0.4.0 cannot parse the log entry, so it would lose the public names too. Filtering the log breaks its checkpoints, as in [hidden-names.md](hidden-names.md) |
+| A delegation to another key, encoded as a record that 0.4.0 relays | It needs no change of 600 configurations. But consoles, origins and routers must then order it with the names, also during a restart or a restore, and trust would depend on the catalog. Not built |
+| Only encrypt the content | Rejected. Anybody could still list names, and download at the studio's cost |
+| **A publisher key that exists only inside the restriction** | Chosen. A node trusts the names only if it has the restriction, so every node that lacks it fails closed, through the existing handling of untrusted keys. No stored format, log entry or handshake changes |
+
+Its cost is one reload of each node for each restricted prefix. Tokens cover any part of a prefix, so most studios need one.
+
+## What a token proves
+
+| Option | Result |
+|---|---|
+| A bearer token | Rejected. Sessions are not encrypted |
+| A MAC under a key that routers share | About 1 µs, but every router could issue tokens |
+| The console signs the handshake with Ed25519 | No further round trip, but two verifications, a second key for the sealed content key, and a change of both handshakes |
+| **Ed25519 token, and an X25519 proof on a message channel** | Chosen. One console key serves the proof and the sealed key. The same code serves UDP, TCP, renewals and changes of the address. It costs one round trip |
+
+## Where the gate is
+
+`InterestResponder` asks the gate when an Interest arrives, and again before it answers, because a router that is loading its catalog learns of the content while the Interest waits.
+That one place covers routers and origins, both caches and both transports. The catalog updates the shared table of restricted contents inside the call that adds a manifest,
+so no worker can see a generation before its restriction. An entry stays when its last manifest goes, because the caches are erased later.
+
+A listing shows a restricted name only if its prefix is under the same restriction. A page therefore does not depend on the token, and the origins' proofs of listings needed no change.
+
+The gate has no timers. It compares the expiry when a request needs it, so 100,000 idle sessions cost nothing. The client takes the time of its renewal from the router's answer, because the clocks of consoles are often wrong.

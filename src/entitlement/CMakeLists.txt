@@ -1,0 +1,1 @@
+rankcast_add_library(entitlement rankcast_content rankcast_face)

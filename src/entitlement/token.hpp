@@ -1,0 +1,64 @@
+// Tokens, and the console keys to which they are bound. docs/entitlements.md has the formats.
+// The parse functions for text accept a byte order mark and surrounding whitespace. Their errors are
+// kInvalidArgument and never quote the input.
+#pragma once
+
+#include "base/time.hpp"
+#include "content/sealed_key.hpp"
+
+namespace rankcast {
+
+/// An X25519 private key that never leaves its console.
+struct ConsoleKey {
+  Digest bytes{};
+};
+
+/// It is not secret: only the owner of `console_key` can use it.
+struct Token {
+  std::string name_prefix;
+  uint64_t expiry_time = 0;  ///< Microseconds since the Unix epoch.
+  SealingKey console_key;
+  SealedKey sealed_content_key{};  ///< The key of `name_prefix`; see derive_name_key().
+  PublicKey issuer_key;
+  Signature signature{};
+  bool operator==(const Token&) const = default;
+};
+
+inline constexpr Duration kMinTokenLifetime = 1s;
+inline constexpr Duration kMaxTokenLifetime = 24h * 366;
+
+Bytes encode_token(const Token& token);
+std::optional<Token> parse_token(ByteSpan bytes);
+bool has_valid_signature(const Token& token);
+
+std::string format_token_text(const Token& token);
+Result<Token> parse_token_text(std::string_view text);
+
+std::string format_console_key(const ConsoleKey& key);
+Result<ConsoleKey> parse_console_key(std::string_view text);
+
+std::string format_console_public_key(const SealingKey& key);
+Result<SealingKey> parse_console_public_key(std::string_view text);
+
+/// The secret of a login service. It is thread-safe.
+class IssuerKey {
+ public:
+  explicit IssuerKey(const PrivateKey& private_key);
+
+  /// `name_prefix` is a result of parse_name_prefix(). Fails if `console_key` is a point of low order.
+  [[nodiscard]] Result<Token> issue_token(const std::string& name_prefix, const SealingKey& console_key,
+                                          uint64_t expiry_time) const;
+
+  /// The same for the texts of a user. The lifetime starts at `unix_time`, which is in microseconds.
+  [[nodiscard]] Result<std::string> issue_token_text(std::string_view name_prefix,
+                                                     std::string_view console_public_key, uint64_t unix_time,
+                                                     Duration lifetime) const;
+
+  [[nodiscard]] ReleaseKey derive_name_key(std::string_view name) const;
+
+ private:
+  Signer signer_;
+  ReleaseKey root_key_;
+};
+
+}  // namespace rankcast

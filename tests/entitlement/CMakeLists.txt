@@ -1,0 +1,1 @@
+rankcast_add_test(entitlement rankcast_routing_network)

@@ -1,0 +1,160 @@
+// A client that watches a restricted name while its tokens expire, in virtual time.
+#include <gmock/gmock.h>
+
+#include "names/resolver.hpp"
+#include "testbed/routing_network/routing_network.hpp"
+
+namespace rankcast::testbed {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr PrivateKey kPaidPublisher{{3}};
+constexpr PrivateKey kIssuer{{4}};
+constexpr Duration kRoundTrip = 20ms;
+
+struct EntitledNode final : Node {
+  EntitledNode(FaceTableOptions options, const TrustStore& trust_store)
+      : faces(std::move(options)), resolver(faces, trust_store) {
+    resolver.set_token_presenter(presenter);
+  }
+
+  void handle_datagram(TimePoint now, const NetworkPath& path, ByteSpan datagram) override {
+    faces.handle_datagram(now, path, datagram);
+  }
+  TimePoint poll(TimePoint now, DatagramSink& sink) override {
+    return std::min({presenter.poll(now), resolver.poll(now), faces.poll(now, sink)});
+  }
+
+  FaceTable faces;
+  TokenPresenter presenter{faces};
+  Resolver resolver;
+};
+
+struct RenewalTest : testing::Test, RoutingNetwork {
+  RenewalTest() {
+    get_agent(origin).set_trust_store(make_restricted_store());
+    router.agent.set_peers({get_address(origin)});
+    add_link(router_host, origin, make_symmetric_link(1000, kRoundTrip));
+    start_node(router_host, router);
+    publish_version(1);
+    run_for(3s);
+    credentials->set_renewal_handler([this] {
+      ++renewal_count;
+      if (!is_login_blocked) credentials->finish_renewal(issue_token());
+    });
+    start_node(client_host, client);
+    client.faces.open_face(
+        get_uplink_path(add_link(client_host, router_host, make_symmetric_link(100, kRoundTrip))));
+  }
+
+  static TrustStore make_restricted_store() {
+    TrustStore trust_store;
+    trust_store.add_restriction({"/paid", derive_public_key(kPaidPublisher), derive_public_key(kIssuer)});
+    return trust_store;
+  }
+
+  FaceTableOptions make_router_options() {
+    FaceTableOptions options = make_face_options(Role::kRouter);
+    options.get_unix_time = [this] { return get_unix_time(); };
+    return options;
+  }
+
+  [[nodiscard]] uint64_t get_unix_time() const { return (get_time().time_since_epoch() + 24h) / 1us; }
+
+  [[nodiscard]] Result<Token> issue_token() const {
+    if (is_login_down) return make_error(ErrorCode::kOther, "HTTP 503");
+    return IssuerKey(kIssuer).issue_token("/paid", credentials->get_public_key(),
+                                          get_unix_time() + (lifetime / 1us));
+  }
+
+  void publish_version(uint64_t number) {
+    announce_record(origin, make_publication("/paid/game", std::string(number, 'x'), number, kPaidPublisher));
+  }
+
+  void watch_name() {
+    client.presenter.set_credentials(credentials);
+    client.resolver.resolve_name({"/paid/game"}, [this](TimePoint, const auto& result) {
+      if (result) {
+        version = (*result)->size_bytes;
+      } else {
+        error = result.error();
+      }
+    });
+  }
+
+  bool wait_for_version(uint64_t number, Duration timeout = 10s) {
+    return run_until([&] { return version == number; }, timeout);
+  }
+
+  HostId origin = add_origin(1);
+  HostId router_host = add_host();
+  HostId client_host = add_host();
+  RoutingNode router{make_router_options(), make_restricted_store()};
+  EntitledNode client{make_face_options(Role::kClient), make_restricted_store()};
+  std::shared_ptr<Credentials> credentials = std::make_shared<Credentials>(ConsoleKey{{5}});
+  Duration lifetime = 60s;
+  bool is_login_down = false;
+  bool is_login_blocked = false;
+  size_t renewal_count = 0;
+  uint64_t version = 0;
+  std::optional<Error> error;
+};
+
+TEST_F(RenewalTest, TokenAddsOneRoundTrip) {
+  watch_name();
+  EXPECT_TRUE(wait_for_version(1, (3 * kRoundTrip) + 5ms));
+}
+
+TEST_F(RenewalTest, TokenIsRenewedAtHalfOfItsLifetime) {
+  watch_name();
+  run_for(290s);
+  EXPECT_EQ(renewal_count, 10U);
+  EXPECT_EQ(router.get_metric("rankcast_accepted_tokens_total"), 10);
+  publish_version(2);
+  EXPECT_TRUE(wait_for_version(2, 3 * kRoundTrip));
+}
+
+TEST_F(RenewalTest, OutageOfTheLoginServiceWithinTheLifetimeHasNoEffect) {
+  watch_name();
+  is_login_down = true;
+  run_for(55s);
+  is_login_down = false;
+  run_for(10s);
+  EXPECT_EQ(router.get_metric("rankcast_accepted_tokens_total"), 2);
+  EXPECT_LT(renewal_count, 8U);
+  EXPECT_FALSE(error);
+}
+
+TEST_F(RenewalTest, WatcherGetsNoRecordAfterTheExpiry) {
+  watch_name();
+  is_login_down = true;
+  run_for(100s);
+  publish_version(2);
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }, 5s));
+  EXPECT_EQ(version, 1U);
+  EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
+  EXPECT_THAT(error->message, AllOf(HasSubstr("the token has expired"), HasSubstr("HTTP 503")));
+}
+
+TEST_F(RenewalTest, SlowRenewalDelaysARecordAndDoesNotFail) {
+  watch_name();
+  is_login_blocked = true;
+  run_for(100s);
+  publish_version(2);
+  EXPECT_FALSE(wait_for_version(2));
+  credentials->finish_renewal(issue_token());
+  EXPECT_TRUE(wait_for_version(2, 1s));
+  EXPECT_FALSE(error);
+}
+
+TEST_F(RenewalTest, LoginServiceWithALateClockIsCalledTwice) {
+  lifetime = -1h;
+  watch_name();
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }, 5s));
+  EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
+  EXPECT_EQ(renewal_count, 2U);
+}
+
+}  // namespace
+}  // namespace rankcast::testbed
