@@ -1,4 +1,4 @@
-"""Measures fetches that have an HTTPS mirror, with nginx and BBR behind emulated links.
+"""Measures fetches that have an HTTPS mirror, with nginx behind emulated links.
 
 Run it as root through bench/peers/run_script.
   outage  No router runs. It alternates rankcast with aria2c, which downloads one file with as many bytes.
@@ -63,6 +63,8 @@ class MirroredContent(Content):
 class Site:
     """A topology with nginx, and without a router so far."""
 
+    tcp_algorithm = "bbr"
+
     def __init__(self, cleanup: contextlib.ExitStack, size_bytes: int, links: list[Link], seed: int) -> None:
         self.directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         log_path = self.directory / "log"
@@ -70,7 +72,7 @@ class Site:
         self.topology = Topology(cleanup, log_path)
         for number, link in enumerate(links, start=1):
             self.topology.add_link(number, link, seed)
-        self.topology.set_tcp_congestion_control("bbr")
+        self.topology.set_tcp_congestion_control(self.tcp_algorithm)
         root = self.content.directory
         os.environ["SSL_CERT_FILE"] = str(root / "tls.pem")
         start_nginx(self.topology.server, self.directory, root,
@@ -78,7 +80,7 @@ class Site:
                     f"ssl_certificate_key {root}/tls.key")
 
     def start_router(self, *options: str) -> None:
-        Rankcast(self.topology, self.content, self.directory, "bbr").start_server(*options)
+        Rankcast(self.topology, self.content, self.directory, self.tcp_algorithm).start_server(*options)
 
     def run_client(self, command: Command, output_path: Path, expected_path: Path) -> tuple[float, str]:
         """Returns the time from the start of the process to its exit, and its stdout."""
@@ -107,7 +109,7 @@ class Site:
         return reports
 
     def run_aria2(self) -> float:
-        peer = Aria2(self.topology, self.content, self.directory, "bbr")
+        peer = Aria2(self.topology, self.content, self.directory, self.tcp_algorithm)
         command = peer.get_client_command([get_client_address(1)], expects_faults=False)
         command[command.index(URL)] = f"{HTTPS_ROOT}/{self.content.path.name}"
         time_s, _ = self.run_client([*command, f"--ca-certificate={os.environ['SSL_CERT_FILE']}"],
@@ -177,10 +179,12 @@ def main() -> None:
     parser.add_argument("--link", action="append", choices=LINKS, help="default: all")
     parser.add_argument("--transfer-time", type=float, default=TRANSFER_TIME_S, help="at the link's rate")
     parser.add_argument("--max-wait", type=float, default=MirroredContent.max_wait_s)
+    parser.add_argument("--tcp", choices=["bbr", "cubic"], default=Site.tcp_algorithm)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     MirroredContent.max_wait_s = arguments.max_wait
+    Site.tcp_algorithm = arguments.tcp
     if arguments.case == "crowd":
         for seed in range(arguments.seed, arguments.seed + arguments.repeats):
             measure_crowd(arguments, seed)

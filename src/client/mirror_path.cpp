@@ -8,6 +8,10 @@ namespace {
 /// A running fetch notices a withdrawal or a new target of its channel within this time.
 constexpr Duration kRecordRefreshInterval = 60s;
 
+/// At the end of a fetch, a slow connection delays it by about this time. A shorter request would spend more
+/// of its time on its round trip.
+constexpr Duration kTargetRequestDuration = 2s;
+
 constexpr Duration kFirstMirrorRetryDelay = 250ms;
 constexpr int kMaxMirrorRetryDoublings = 5;
 
@@ -95,7 +99,8 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
   if (request == requests_.end() || !has_answered_ || now < range_retry_.next_time) return 0;
   // A failing mirror keeps few generations from the routers and the other mirrors.
   if (range_retry_.failure_count > 0 && has_requests()) return 0;
-  max_count = static_cast<GenerationIndex>(std::min<uint64_t>(max_count, check_budget()));
+  max_count =
+      static_cast<GenerationIndex>(std::min<uint64_t>({max_count, request->max_count, check_budget()}));
   if (max_count == 0) return 0;
   const std::optional<ContentRange> taken =
       consumer_->take_range(selection, [&](const Manifest& content, GenerationIndex begin) {
@@ -103,6 +108,8 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
       });
   if (!taken) return 0;
   request->query = {taken->content, taken->range, content_secret_};
+  request->start_time = now;
+  request->count = taken->range.end - taken->range.begin;
   request->handle = source_->request_range(
       request - requests_.begin(), request->query,
       [this, request](TimePoint time, std::shared_ptr<const Generation> generation) {
@@ -126,7 +133,14 @@ void MirrorPath::handle_generation(TimePoint now, RangeRequest& request,
 
 void MirrorPath::handle_request_end(TimePoint now, RangeRequest& request, const Result<>& result) {
   return_request(request);
-  if (result) return;
+  if (result) {
+    const auto count = static_cast<GenerationIndex>(
+        1 + (request.count * kTargetRequestDuration / std::max<Duration>(now - request.start_time, 1ms)));
+    // The round trip of a short request hides the rate.
+    request.max_count =
+        now - request.start_time < kTargetRequestDuration ? std::max(request.max_count, count) : count;
+    return;
+  }
   range_retry_.record_failure(now, result.error());
   if (result.error().code == ErrorCode::kUnavailable) return;
   // The name may have another content by now.

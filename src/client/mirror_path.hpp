@@ -56,6 +56,9 @@ class MirrorPath {
   struct RangeRequest {
     MirrorRangeQuery query;  ///< Its range has the generations that are missing.
     MirrorRequest handle;    ///< Null if the connection is free.
+    TimePoint start_time;
+    GenerationIndex count = 0;      ///< Of its generations at `start_time`.
+    GenerationIndex max_count = 2;  ///< For the next request. It follows the rate of the connection.
   };
 
   struct RetryState {

@@ -13,6 +13,10 @@ constexpr Duration kSilentRouterTimeout = 1s;
 /// A router that responds may have to wait for its upstream.
 constexpr Duration kRespondingRouterTimeout = kEndpointDeliveryTimeout;
 
+/// What a full port costs besides its announced waits: the fetch's first second has only an equal share, and
+/// the mirror's connections need about as long to reach the link's rate.
+constexpr Duration kUnannouncedWait = 2s;
+
 /// Under a rate limit, a request has the bytes of this time, but at least one generation.
 constexpr Duration kPacedRequestDuration = 250ms;
 
@@ -83,7 +87,8 @@ bool MirrorSet::is_wait_too_long(TimePoint now, const MirrorPath& mirror) const 
     return false;
   // A wait that has become shorter because of the mirror must not abort its requests.
   const Duration remaining_wait = std::max(paths_->get_service().start_time, now) - now;
-  return mirror.has_requests() || total_wait_ + remaining_wait > *mirror.get_answer()->max_wait;
+  return mirror.has_requests() ||
+         kUnannouncedWait + total_wait_ + remaining_wait > *mirror.get_answer()->max_wait;
 }
 
 void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror) {

@@ -11,7 +11,7 @@ namespace rankcast {
 class Generation;
 
 /// Each has one request at a time, so the others fill the link during its round trip.
-inline constexpr size_t kMirrorConnectionCount = 4;
+inline constexpr size_t kMirrorConnectionCount = 8;
 
 struct MirrorRecordQuery {
   std::string name;
