@@ -87,7 +87,7 @@ void run_list(const CatalogArguments& arguments) {
   }
   constexpr size_t kShortHashBytes = 8;
   std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "SHA-256", "PUBLISHED", "ORIGINS"}};
-  for (const auto& [manifest, holders, channel, records] : publications) {
+  for (const auto& [manifest, holders, channel, record] : publications) {
     std::vector<std::string> labels;
     std::ranges::transform(holders, std::back_inserter(labels), format_holder);
     rows.push_back({channel ? fmt::format("{} -> {}", channel->name, manifest.name) : manifest.name,
@@ -110,7 +110,7 @@ void run_info(const CatalogArguments& arguments) {
     print_line(
         fmt::format("conflict: the name has {} contents, and resolves to the first", publications.size()));
   }
-  for (const auto& [manifest, holders, channel, records] : publications) {
+  for (const auto& [manifest, holders, channel, record] : publications) {
     if (channel)
       print_line(fmt::format("{} is a channel at version {} with the publisher key {}, and resolves to",
                              channel->name, channel->version, format_hex(channel->publisher_key.bytes)));

@@ -390,7 +390,8 @@ TimePoint FetchJob::poll_requests(TimePoint now) {
   const bool needs_record = !manifest_ || phase_ == Phase::kConfirming || phase_ == Phase::kWaiting;
   const bool needs_routers =
       requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path();
-  const TimePoint mirror_deadline = mirrors_.poll(now, needs_routers);
+  const TimePoint mirror_deadline =
+      mirrors_.poll(now, {needs_routers, requested_count_ + announced_count_.value_or(0)});
   const bool can_resolution_change = !resolver_->is_idle(now);
   const TimePoint deadline = std::min(
       {mirror_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});

@@ -32,7 +32,7 @@ MirrorSet::MirrorSet(ClientConnection& connection, const FetchOptions& options, 
       router_progress_time_(consumer_->get_last_progress_time()) {}
 
 MirrorRecordQuery MirrorSet::make_query(const std::string& name) const {
-  return {name, std::nullopt, trust_store_};
+  return {name, trust_store_, [](const std::string& /*name*/) { return std::optional<ReleaseKey>(); }};
 }
 
 void MirrorSet::add_new_mirrors() {
@@ -42,7 +42,7 @@ void MirrorSet::add_new_mirrors() {
   }
 }
 
-TimePoint MirrorSet::poll(TimePoint now, bool needs_routers) {
+TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
   add_new_mirrors();
   if (mirrors_.empty()) return kNoDeadline;
   if (paths_->is_paused()) {
@@ -50,12 +50,12 @@ TimePoint MirrorSet::poll(TimePoint now, bool needs_routers) {
     poll_time_.reset();
     return kNoDeadline;
   }
-  update_router_state(now, needs_routers);
+  update_router_state(now, demand.needs_routers);
   for (MirrorPath& mirror : mirrors_) {
     const bool is_usable = mirror.update_state(now);
     if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now, query_);
     if (is_usable && (replaces_routers_ || is_wait_too_long(now, mirror))) {
-      start_requests(now, mirror);
+      start_requests(now, mirror, demand.remaining_count);
     } else {
       mirror.return_requests();
     }
@@ -91,10 +91,11 @@ bool MirrorSet::is_wait_too_long(TimePoint now, const MirrorPath& mirror) const 
          kUnannouncedWait + total_wait_ + remaining_wait > *mirror.get_answer()->max_wait;
 }
 
-void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror) {
-  // The consumer keeps a part of the window, whose requests show when the routers deliver again.
-  auto max_count =
-      static_cast<double>(consumer_->get_max_active_generations()) / (kMirrorConnectionCount + 1);
+void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count) {
+  // The consumer keeps a part of the window, whose requests show when the routers deliver again. The last
+  // requests shrink, so that all connections end together.
+  auto max_count = static_cast<double>(std::min(consumer_->get_max_active_generations(), remaining_count)) /
+                   (kMirrorConnectionCount + 1);
   const double bytes_per_second =
       paths_->get_rate_limit().value_or(INFINITY) / CHAR_BIT / kMirrorTrafficFactor;
   max_count = std::min(max_count, bytes_per_second * to_seconds(kPacedRequestDuration) / kGenerationBytes);

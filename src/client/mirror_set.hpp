@@ -6,14 +6,18 @@
 
 namespace rankcast {
 
+struct MirrorDemand {
+  bool needs_routers = false;  ///< The fetch expects a record or Data.
+  size_t remaining_count = 0;  ///< The generations that it is known to lack.
+};
+
 class MirrorSet {
  public:
   /// `connection` and `listener` outlive the set.
   MirrorSet(ClientConnection& connection, const FetchOptions& options, MirrorListener& listener);
 
-  /// `needs_routers` tells whether the fetch expects a record or Data. Call it after PathSet::poll(), and
-  /// before Resolver::poll(). Returns the next deadline.
-  TimePoint poll(TimePoint now, bool needs_routers);
+  /// Call it after PathSet::poll(), and before Resolver::poll(). Returns the next deadline.
+  TimePoint poll(TimePoint now, const MirrorDemand& demand);
 
   /// Ends all traffic.
   void end_requests(TimePoint now);
@@ -45,7 +49,7 @@ class MirrorSet {
 
   /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.
   [[nodiscard]] bool is_wait_too_long(TimePoint now, const MirrorPath& mirror) const;
-  void start_requests(TimePoint now, MirrorPath& mirror);
+  void start_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count);
   void continue_lookup(size_t mirror_index, const std::string& name,
                        const NameLookup::RecordHandler& handler);
 

@@ -15,13 +15,16 @@ inline constexpr size_t kMirrorConnectionCount = 8;
 
 struct MirrorRecordQuery {
   std::string name;
-  std::optional<ReleaseKey> name_key;  ///< Set for a restricted name.
   std::shared_ptr<const TrustStore> trust_store;
+
+  /// Is thread-safe. Returns the key of a restricted name, or nullopt for a public one.
+  std::function<Result<std::optional<ReleaseKey>>(const std::string&)> get_name_key;
 };
 
 /// What a publisher of the trusted network has signed for a mirror.
 struct MirrorAnswer {
-  std::vector<NameRecord> records;  ///< The last is a manifest. Their own signatures are not checked.
+  std::vector<NameRecord>
+      records;  ///< That of any channel, and then a manifest. Their own signatures are not checked.
   TimePoint expiry_time;
   std::optional<Duration> max_wait;
   std::optional<Digest> content_secret;

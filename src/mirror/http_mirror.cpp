@@ -111,7 +111,7 @@ class HttpMirror final : public MirrorSource {
     return submit_request(
         kRecordConnectionIndex,
         [this, query, answer](const CancellationFlag& is_cancelled) {
-          *answer = download_record(query, *is_cancelled);
+          *answer = download_answer(query, *is_cancelled);
         },
         [answer, handler = std::move(handler)](TimePoint now) { handler(now, std::move(*answer)); });
   }
@@ -159,9 +159,30 @@ class HttpMirror final : public MirrorSource {
     return request;
   }
 
-  Result<MirrorAnswer> download_record(const MirrorRecordQuery& query,
+  Result<MirrorAnswer> download_answer(const MirrorRecordQuery& query,
                                        const std::atomic<bool>& is_cancelled) {
-    const MirrorRecordFile file{query.name, query.name_key};
+    MirrorAnswer answer{.expiry_time = kNoDeadline};
+    for (std::string name = query.name; answer.records.size() < 2;) {
+      const Result<MirrorRecord> record = download_record(query, name, is_cancelled);
+      RANKCAST_RETURN_IF_ERROR(record);
+      const uint64_t lifetime_us = record->expiry_time - std::min(record->expiry_time, get_unix_timestamp());
+      const std::chrono::microseconds lifetime(std::min<uint64_t>(lifetime_us, kMaxMirrorDuration / 1us));
+      answer.expiry_time = std::min(answer.expiry_time, get_current_time() + lifetime);
+      answer.max_wait = record->max_wait;
+      answer.content_secret = record->content_secret;
+      answer.records.push_back(record->name_record);
+      const ChannelPointer* pointer = record->name_record.get_channel_pointer();
+      if (pointer == nullptr) return answer;
+      name = pointer->target.name;
+    }
+    return make_error(ErrorCode::kUntrusted, "the mirror has a channel as the target of {}", query.name);
+  }
+
+  Result<MirrorRecord> download_record(const MirrorRecordQuery& query, const std::string& name,
+                                       const std::atomic<bool>& is_cancelled) {
+    const auto name_key = query.get_name_key(name);
+    RANKCAST_RETURN_IF_ERROR(name_key);
+    const MirrorRecordFile file{name, *name_key};
     Bytes bytes;
     const auto append_bytes = [&](ByteSpan part) {
       bytes.insert(bytes.end(), part.begin(), part.end());
@@ -170,16 +191,10 @@ class HttpMirror final : public MirrorSource {
     const Result<> result = connections_[kRecordConnectionIndex].run_request(
         {file.get_path(), 0, kMaxMirrorRecordBytes, /*is_range=*/false, append_bytes}, is_cancelled);
     if (!result && result.error().code == ErrorCode::kNotFound)
-      return make_error(ErrorCode::kNotFound, "the mirror has no record of {} ({})", query.name,
+      return make_error(ErrorCode::kNotFound, "the mirror has no record of {} ({})", name,
                         result.error().message);
     RANKCAST_RETURN_IF_ERROR(result);
-    const uint64_t timestamp = get_unix_timestamp();
-    return file.open_record(bytes, *query.trust_store, timestamp).map([&](MirrorRecord record) {
-      const std::chrono::microseconds lifetime(
-          std::min<uint64_t>(record.expiry_time - timestamp, kMaxMirrorDuration / 1us));
-      return MirrorAnswer{std::move(record.records), get_current_time() + lifetime, record.max_wait,
-                          record.content_secret};
-    });
+    return file.open_record(bytes, *query.trust_store, get_unix_timestamp());
   }
 
   NodeLoop* loop_;

@@ -15,7 +15,7 @@ void write_signed_fields(ByteWriter& writer, const MirrorRecord& record) {
   writer.write_varint(record.max_wait ? record.max_wait->count() + 1 : 0);
   write_flag(writer, record.content_secret.has_value());
   if (record.content_secret) writer.write_bytes(*record.content_secret);
-  for (const NameRecord& name_record : record.records) write_name_record(writer, name_record);
+  write_name_record(writer, record.name_record);
 }
 
 Bytes encode_signed_message(const MirrorRecord& record) {
@@ -47,10 +47,8 @@ std::optional<SignedMirrorRecord> parse_mirror_record(ByteSpan bytes) {
   if (const uint64_t wait_field = reader.read_varint(kMaxWaitMilliseconds + 1); wait_field > 0)
     record.max_wait = std::chrono::milliseconds(wait_field - 1);
   if (read_flag(reader)) record.content_secret = reader.read_array<kDigestBytes>();
-  record.records.push_back(read_name_record(reader));
-  if (record.records.front().get_channel_pointer() != nullptr)
-    record.records.push_back(read_name_record(reader));
-  if (record.records.back().get_manifest() == nullptr) return std::nullopt;
+  record.name_record = read_name_record(reader);
+  if (std::holds_alternative<Tombstone>(record.name_record.change)) return std::nullopt;
   return reader.accept_if_complete(SignedMirrorRecord{std::move(record), read_certified_signature(reader)});
 }
 
@@ -70,7 +68,7 @@ Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, const TrustSt
                                                    uint64_t timestamp) const {
   const std::optional<SignedMirrorRecord> parsed =
       parse_mirror_record(name_key ? ByteSpan(decrypt_frame(*name_key, bytes).value_or(Bytes())) : bytes);
-  if (!parsed || parsed->record.records.front().get_name() != name)
+  if (!parsed || parsed->record.name_record.get_name() != name)
     return make_error(ErrorCode::kUntrusted, "the mirror's record of {} is malformed", name);
   const std::vector<PublicKey> root_keys = trust_store.list_root_keys(name);
   if (root_keys.empty())

@@ -17,10 +17,10 @@ inline constexpr GenerationIndex kGenerationsPerObject = 64;
 /// Bounds both the lifetime of a record and its `max_wait`.
 inline constexpr Duration kMaxMirrorDuration = std::chrono::days(366);
 
-/// States that `records` were current a short time before `expiry_time`.
+/// States that `name_record` was current a short time before `expiry_time`.
 struct MirrorRecord {
-  std::vector<NameRecord> records;  ///< That of the name and, after a channel's, that of its target.
-  uint64_t expiry_time = 0;         ///< Microseconds since the Unix epoch.
+  NameRecord name_record;                             ///< A manifest or a channel pointer.
+  uint64_t expiry_time = 0;                           ///< Microseconds since the Unix epoch.
   std::optional<std::chrono::milliseconds> max_wait;  ///< A longer wait for a router's port uses the mirror.
   std::optional<Digest> content_secret;               ///< Set if the contents are encrypted.
   bool operator==(const MirrorRecord&) const = default;
@@ -47,7 +47,7 @@ struct MirrorRecordFile {
   [[nodiscard]] Bytes seal_record(const MirrorRecord& record, const Identity& identity) const;
 
   /// Fails unless a publisher of a trusted network has signed the record, and it has not expired at
-  /// `timestamp`. It does not check the signatures of MirrorRecord::records.
+  /// `timestamp`. It does not check the signatures of MirrorRecord::name_record.
   [[nodiscard]] Result<MirrorRecord> open_record(ByteSpan bytes, const TrustStore& trust_store,
                                                  uint64_t timestamp) const;
 };

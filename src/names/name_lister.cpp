@@ -40,8 +40,7 @@ Result<> NameLister::accept_rows(const DirectoryReply& reply) {
     if (row->record.get_manifest() == nullptr || !is_trusted(row->record)) continue;
     ListedName& name = page.names[record.get_name()];
     name.sequence_number = record.sequence_number;
-    name.publications.push_back({*row->record.get_manifest(), row->holders, channel,
-                                 channel ? std::vector{record, row->record} : std::vector{record}});
+    name.publications.push_back({*row->record.get_manifest(), row->holders, channel, record});
   }
   const bool is_advancing = names.empty() ? !reply.has_next_page : names.front() > get_request().after_name;
   if (!is_advancing || !std::ranges::is_sorted(names))

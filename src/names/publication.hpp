@@ -25,7 +25,7 @@ struct PublicationInfo {
   Manifest manifest;
   std::vector<HolderInfo> holders;
   std::optional<ChannelInfo> channel;  ///< Set if the row is a channel, and `manifest` its target.
-  std::vector<NameRecord> records;     ///< Only in a listing: that of any channel, and that of `manifest`.
+  NameRecord record;  ///< Only in a listing: that of the channel, or else that of `manifest`.
   bool operator==(const PublicationInfo&) const = default;
 };
 

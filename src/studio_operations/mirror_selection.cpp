@@ -50,7 +50,7 @@ class VersionSelector {
 
  private:
   [[nodiscard]] bool is_exported(const PublicationInfo& publication) const {
-    const NameRecord& record = publication.records.front();
+    const NameRecord& record = publication.record;
     return has_name_prefix(record.get_name(), options_->name_prefix) &&
            options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name()) &&
            options_->trust_store->find_restriction(record.get_name()) == nullptr;
@@ -62,12 +62,12 @@ class VersionSelector {
   }
 
   static void add_name(MirroredVersion& version, const PublicationInfo& publication) {
-    const NameRecord& record = publication.records.front();
+    const NameRecord& record = publication.record;
     // An origin lists an internal name before the end of its vote.
     if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
       return;
     const MirrorRecordFile file{record.get_name()};
-    version.names.push_back({file, publication.records});
+    version.names.push_back({file, record});
   }
 
   const MirrorSyncOptions* options_;

@@ -9,7 +9,7 @@ namespace rankcast {
 
 struct MirroredName {
   MirrorRecordFile file;
-  std::vector<NameRecord> records;  ///< As in MirrorRecord.
+  NameRecord record;
 };
 
 /// A published name with its aliases, rollback deltas, waypoint records and channels.

@@ -131,7 +131,7 @@ class MirrorSync {
       const Result<MirrorRecord> stored =
           name.file.open_record(get_or_throw(read_whole_file(*file_system_, path)), *options_->trust_store,
                                 listing_time_ + lifetime_us - (lifetime_us / kRenewalsPerLifetime));
-      record.records = name.records;
+      record.name_record = name.record;
       record.expiry_time = std::min(stored ? stored->expiry_time : UINT64_MAX, listing_time_ + lifetime_us);
       if (stored != record) {
         record.expiry_time = listing_time_ + lifetime_us;

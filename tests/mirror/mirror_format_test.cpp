@@ -18,7 +18,7 @@ class MirrorFormatTest : public testing::Test {
   TrustStore trust_store;
   Manifest manifest = sign_manifest(
       {.name = "/game/1", .size_bytes = (65 * kGenerationBytes) + 1, .tree_root = {3}}, kPublisherKey);
-  MirrorRecord record{{sign_name_record(1, manifest, RecordStage::kCommitted, kPublisherKey)}, 1000, 0ms};
+  MirrorRecord record{sign_name_record(1, manifest, RecordStage::kCommitted, kPublisherKey), 1000, 0ms};
   MirrorRecordFile file{"/game/1"};
 };
 
