@@ -12,6 +12,7 @@ namespace {
 struct MirrorArguments : OriginCommandArguments {
   std::string directory;
   std::vector<std::string> trust_specifications;
+  std::vector<std::string> issuer_key_paths;
   Duration max_wait{};
   MirrorSyncOptions options;
 };
@@ -26,6 +27,14 @@ void run_mirror(const MirrorArguments& arguments) {
   options.name_prefix = get_or_throw(parse_name_prefix(options.name_prefix));
   options.trust_store =
       std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
+  for (const std::string& path : arguments.issuer_key_paths) {
+    const PublicKey key =
+        derive_public_key(options.issuer_keys.emplace_back(get_or_throw(load_private_key(path))));
+    // Routers accept the tokens of a publisher key too, but no player has one.
+    if (!options.trust_store->has_issuer(key) || options.trust_store->has_key(key))
+      throw CommandError({ErrorCode::kInvalidArgument,
+                          fmt::format("{} is not the issuer key of a restricted prefix in --trust", path)});
+  }
   if (arguments.max_wait > 0s) options.max_wait = arguments.max_wait;
   const MirrorSyncResult result = sync_mirror(make_publisher_context(arguments, {}), options);
   const std::string expiry_text = format_timestamp(result.expiry_time);
@@ -57,6 +66,8 @@ void add_mirror_command(CLI::App& app) {
       ->capture_default_str();
   add_origin_command_options(command, *arguments);
   add_trust_option(command, arguments->trust_specifications);
+  add_repeated_option(command, "--issuer-key", arguments->issuer_key_paths, "FILE",
+                      "Also export the restricted prefix of this key, encrypted");
   add_seconds_option(command, "--lifetime", arguments->options.record_lifetime,
                      "How long consoles accept the mirror's records");
   add_seconds_option(command, "--max-wait", arguments->max_wait,

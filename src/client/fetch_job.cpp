@@ -113,7 +113,8 @@ void FetchJob::repeat_name_requests() {
 std::string FetchJob::describe_path_error(PathIndex index) const {
   const PathState state = paths_->get_statistics(index).state;
   if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
-  if (const MirrorPath* mirror = mirrors_.find_mirror(index)) return mirror->get_error_message();
+  if (const MirrorPath* mirror = mirrors_.find_mirror(index))
+    return mirror->get_error().value_or(Error{}).message;
   const auto face_id = paths_->find_face(index);
   if (!face_id) return paths_->describe_path_error(index);
   const NextHopStatus status = consumer_->get_next_hop_status(*face_id);
@@ -129,7 +130,7 @@ PathStatistics FetchJob::get_path_statistics(PathIndex index) const {
   const MirrorPath* mirror = mirrors_.find_mirror(index);
   if (mirror == nullptr || !paths_->is_path_enabled(index)) return statistics;
   statistics.state = mirror->has_requests() ? PathState::kActive : PathState::kStandby;
-  if (!mirror->get_error_message().empty()) statistics.state = PathState::kSilent;
+  if (mirror->get_error()) statistics.state = PathState::kSilent;
   return statistics;
 }
 
@@ -392,6 +393,8 @@ TimePoint FetchJob::poll_requests(TimePoint now) {
       requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path();
   const TimePoint mirror_deadline =
       mirrors_.poll(now, {needs_routers, requested_count_ + announced_count_.value_or(0)});
+  if (const Error* refusal = mirrors_.find_refusal(); refusal != nullptr && !manifest_)
+    result_ = tl::unexpected(*refusal);
   const bool can_resolution_change = !resolver_->is_idle(now);
   const TimePoint deadline = std::min(
       {mirror_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});

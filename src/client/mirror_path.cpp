@@ -17,8 +17,8 @@ constexpr int kMaxMirrorRetryDoublings = 5;
 
 }  // namespace
 
-void MirrorPath::RetryState::record_failure(TimePoint now, const Error& error) {
-  error_message = error.message;
+void MirrorPath::RetryState::record_failure(TimePoint now, const Error& new_error) {
+  error = new_error;
   // The connections of a mirror often fail together, which counts once.
   if (now >= next_time)
     next_time = now + apply_doublings(kFirstMirrorRetryDelay, failure_count++, kMaxMirrorRetryDoublings);
@@ -59,7 +59,7 @@ void MirrorPath::handle_answer(TimePoint now, Result<MirrorAnswer> answer) {
     record_retry_.record_failure(now, answer.error());
     return;
   }
-  record_retry_.error_message.clear();
+  record_retry_.error.reset();
   record_retry_.next_time =
       now + std::clamp((answer->expiry_time - now) / 2, kFirstMirrorRetryDelay, kRecordRefreshInterval);
   content_secret_ = answer->content_secret;

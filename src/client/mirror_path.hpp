@@ -48,8 +48,8 @@ class MirrorPath {
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
   /// Is empty while the mirror works.
-  [[nodiscard]] const std::string& get_error_message() const {
-    return (record_retry_.error_message.empty() ? range_retry_ : record_retry_).error_message;
+  [[nodiscard]] const std::optional<Error>& get_error() const {
+    return (record_retry_.error ? record_retry_ : range_retry_).error;
   }
 
  private:
@@ -64,9 +64,9 @@ class MirrorPath {
   struct RetryState {
     TimePoint next_time = TimePoint::min();
     int failure_count = 0;
-    std::string error_message;
+    std::optional<Error> error;
 
-    void record_failure(TimePoint now, const Error& error);
+    void record_failure(TimePoint now, const Error& new_error);
   };
 
   void handle_answer(TimePoint now, Result<MirrorAnswer> answer);

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "entitlement/credentials.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -20,6 +22,20 @@ constexpr Duration kUnannouncedWait = 2s;
 /// Under a rate limit, a request has the bytes of this time, but at least one generation.
 constexpr Duration kPacedRequestDuration = 250ms;
 
+Result<std::optional<ReleaseKey>> get_name_key(const std::shared_ptr<const TrustStore>& trust_store,
+                                               const std::shared_ptr<Credentials>& credentials,
+                                               const std::string& name) {
+  if (trust_store->find_restriction(name) == nullptr) return std::nullopt;
+  if (!credentials)
+    return make_error(ErrorCode::kNotEntitled, "{} is restricted: no token was given (--token)", name);
+  const Credentials::State state = credentials->get_state();
+  if (const std::optional<ReleaseKey> key = credentials->find_name_key(name)) return key;
+  if (state.is_renewing) return make_error(ErrorCode::kUnavailable, "the token has not arrived yet");
+  return make_error(ErrorCode::kNotEntitled, "{} is restricted: {}", name,
+                    state.token ? "the token is valid only for " + state.token->name_prefix
+                                : "no token is available: " + std::string(state.error_message));
+}
+
 }  // namespace
 
 MirrorSet::MirrorSet(ClientConnection& connection, const FetchOptions& options, MirrorListener& listener)
@@ -27,13 +43,9 @@ MirrorSet::MirrorSet(ClientConnection& connection, const FetchOptions& options, 
       consumer_(&connection.get_consumer()),
       resolver_(&connection.get_resolver()),
       listener_(&listener),
-      trust_store_(options.trust_store),
-      query_(make_query(options.name.substr(0, options.name.find('@')))),
+      query_{options.name.substr(0, options.name.find('@')), options.trust_store,
+             std::bind_front(get_name_key, options.trust_store, options.credentials)},
       router_progress_time_(consumer_->get_last_progress_time()) {}
-
-MirrorRecordQuery MirrorSet::make_query(const std::string& name) const {
-  return {name, trust_store_, [](const std::string& /*name*/) { return std::optional<ReleaseKey>(); }};
-}
 
 void MirrorSet::add_new_mirrors() {
   for (; known_path_count_ < paths_->get_path_count(); ++known_path_count_) {
@@ -158,7 +170,7 @@ void MirrorSet::look_up_name(const std::string& name, const NameLookup::RecordHa
 void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
                                 const NameLookup::RecordHandler& handler) {
   const auto handle_answer = [=, this](TimePoint now, const Result<MirrorAnswer>& answer) {
-    if (answer && trust_store_->verify_record(answer->records.front(), RecordStage::kCommitted)) {
+    if (answer && query_.trust_store->verify_record(answer->records.front(), RecordStage::kCommitted)) {
       handler(now, std::make_shared<const NameRecord>(answer->records.front()));
     } else if (const size_t next_index = find_usable_mirror(mirror_index + 1); next_index < mirrors_.size()) {
       continue_lookup(next_index, name, handler);
@@ -166,7 +178,8 @@ void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
       handler(now, nullptr);
     }
   };
-  lookup_request_ = mirrors_[mirror_index].get_source().request_record(make_query(name), handle_answer);
+  lookup_request_ = mirrors_[mirror_index].get_source().request_record(
+      {name, query_.trust_store, query_.get_name_key}, handle_answer);
 }
 
 size_t MirrorSet::find_usable_mirror(size_t first_index) const {
@@ -174,6 +187,14 @@ size_t MirrorSet::find_usable_mirror(size_t first_index) const {
          !(mirrors_[first_index].get_answer() && paths_->is_path_enabled(mirrors_[first_index].get_index())))
     ++first_index;
   return first_index;
+}
+
+const Error* MirrorSet::find_refusal() const {
+  for (const MirrorPath& mirror : mirrors_) {
+    const std::optional<Error>& error = mirror.get_error();
+    if (replaces_routers_ && error && error->code == ErrorCode::kNotEntitled) return &*error;
+  }
+  return nullptr;
 }
 
 TimePoint MirrorSet::get_progress_time() const {

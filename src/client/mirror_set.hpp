@@ -37,6 +37,8 @@ class MirrorSet {
   void look_up_name(const std::string& name, const NameLookup::RecordHandler& handler);
   void cancel_lookup() { lookup_request_.reset(); }
 
+  /// Returns why the console lacks the key of a restricted name, while only mirrors could supply that.
+  [[nodiscard]] const Error* find_refusal() const;
   [[nodiscard]] TimePoint get_progress_time() const;
 
   /// Returns nullptr if the path has routers.
@@ -55,13 +57,11 @@ class MirrorSet {
 
   /// Returns the index of the first mirror that has the record of the fetch, or the number of mirrors.
   [[nodiscard]] size_t find_usable_mirror(size_t first_index) const;
-  [[nodiscard]] MirrorRecordQuery make_query(const std::string& name) const;
 
   PathSet* paths_;
   Consumer* consumer_;
   Resolver* resolver_;
   MirrorListener* listener_;
-  std::shared_ptr<const TrustStore> trust_store_;
   MirrorRecordQuery query_;
   std::deque<MirrorPath> mirrors_;
   size_t known_path_count_ = 0;

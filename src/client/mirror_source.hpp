@@ -40,7 +40,8 @@ struct MirrorRangeQuery {
 using MirrorRequest = std::unique_ptr<void, std::function<void(void*)>>;
 
 /// The handlers run on the node's thread, and never inside the call that has passed them. An error is
-/// kNotFound for a missing file, kUntrusted for a wrong one, and otherwise kUnavailable.
+/// kNotFound for a missing file, kUntrusted for a wrong one, that of MirrorRecordQuery::get_name_key, and
+/// otherwise kUnavailable.
 class MirrorSource {
  public:
   using RecordHandler = std::function<void(TimePoint, Result<MirrorAnswer>)>;

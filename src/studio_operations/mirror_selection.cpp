@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "entitlement/token.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -18,8 +20,17 @@ class VersionSelector {
     // A migrated name can have several contents, and resolves to the first.
     const auto [entry, is_new] = versions_.try_emplace(manifest.name);
     if (!is_new) return;
-    entry->second = {.reference = get_reference(manifest), .contents = {manifest}};
-    add_name(entry->second, publication);
+    MirroredVersion& version = entry->second;
+    version = {.reference = get_reference(manifest),
+               .issuer_key = find_issuer_key(manifest.name),
+               .contents = {manifest}};
+    if (version.issuer_key != nullptr) {
+      // The versions of one restriction share it, so that a base is stored once.
+      const std::string& prefix = options_->trust_store->find_restriction(manifest.name)->name_prefix;
+      version.content_secret = compute_hmac(IssuerKey(*version.issuer_key).derive_name_key(prefix).bytes,
+                                            as_byte_span("rankcast mirror content"));
+    }
+    add_name(version, publication);
   }
 
   /// Call it after all versions are added. So is add_channel().
@@ -38,7 +49,9 @@ class VersionSelector {
 
   void add_channel(const PublicationInfo& publication) {
     MirroredVersion* version = find_version(get_reference(publication.manifest));
-    if (version != nullptr && is_exported(publication)) add_name(*version, publication);
+    if (version != nullptr && is_exported(publication) &&
+        !options_->trust_store->is_restricted_from(version->reference.name, publication.channel->name))
+      add_name(*version, publication);
   }
 
   std::vector<MirroredVersion> take_versions() {
@@ -53,7 +66,15 @@ class VersionSelector {
     const NameRecord& record = publication.record;
     return has_name_prefix(record.get_name(), options_->name_prefix) &&
            options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name()) &&
-           options_->trust_store->find_restriction(record.get_name()) == nullptr;
+           (options_->trust_store->find_restriction(record.get_name()) == nullptr ||
+            find_issuer_key(record.get_name()) != nullptr);
+  }
+
+  [[nodiscard]] const PrivateKey* find_issuer_key(std::string_view name) const {
+    const auto key = std::ranges::find_if(options_->issuer_keys, [&](const PrivateKey& candidate) {
+      return options_->trust_store->is_issuer_trusted(derive_public_key(candidate), name);
+    });
+    return key != options_->issuer_keys.end() ? &*key : nullptr;
   }
 
   MirroredVersion* find_version(const ContentReference& reference) {
@@ -61,12 +82,14 @@ class VersionSelector {
     return entry != versions_.end() && entry->second.reference == reference ? &entry->second : nullptr;
   }
 
-  static void add_name(MirroredVersion& version, const PublicationInfo& publication) {
+  void add_name(MirroredVersion& version, const PublicationInfo& publication) const {
     const NameRecord& record = publication.record;
     // An origin lists an internal name before the end of its vote.
     if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
       return;
-    const MirrorRecordFile file{record.get_name()};
+    MirrorRecordFile file{record.get_name()};
+    if (const PrivateKey* key = find_issuer_key(file.name))
+      file.name_key = IssuerKey(*key).derive_name_key(file.name);
     version.names.push_back({file, record});
   }
 

@@ -15,6 +15,7 @@ struct MirroredName {
 /// A published name with its aliases, rollback deltas, waypoint records and channels.
 struct MirroredVersion {
   ContentReference reference;
+  const PrivateKey* issuer_key = nullptr;  ///< Set for a restricted version. So is the next.
   std::optional<Digest> content_secret;
   std::vector<Manifest> contents;
   std::vector<MirroredName> names;  ///< The channels are last. It is empty under embargo.

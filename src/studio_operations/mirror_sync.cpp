@@ -101,6 +101,7 @@ class MirrorSync {
                           .trust_store = options_->trust_store,
                           .timeout = context_->timeout,
                           .embargo_policy = EmbargoPolicy::kAccept};
+    if (version.issuer_key != nullptr) fetcher.credentials = make_publisher_credentials(*version.issuer_key);
     fetcher.handle_tick = [this](TimePoint /*now*/, FetchNode& node) {
       const uint64_t received_bytes = node.get_counters().generations_verified * kGenerationBytes;
       if (!context_->report_progress(

@@ -15,6 +15,7 @@ struct MirrorSyncOptions {
   Duration record_lifetime = 24h;
   std::optional<Duration> max_wait;       ///< See MirrorRecord.
   bool copies_embargoed_content = false;  ///< Its ciphertext, without a record.
+  std::vector<PrivateKey> issuer_keys;  ///< A restricted name is exported only if one of them is its issuer.
 };
 
 struct MirrorSyncResult {

@@ -8,9 +8,10 @@ import time
 
 import pytest
 
-from harness import Content, Keys, run_rankcast, wait_until
+from harness import DIFF_COMMAND, Content, Keys, run_command, run_rankcast, wait_until
 from harness.mirror import Mirror, create_certificate
 from harness.ports import find_free_address
+from harness.restriction import Console, Restriction
 from harness.studio import Studio
 from test_overflow import FULL_PORT_ARGUMENTS
 
@@ -138,6 +139,43 @@ def test_embargo_leaves_no_trace_before_its_release(network, mirror):
     studio.change_name("release", second.name)
     assert mirror.run_sync()["copied_bytes"] == 0
     assert install_from_mirror(studio, mirror, second, "/game/next") < 1_500_000
+
+
+def test_restricted_prefix_is_encrypted_and_needs_a_token(network, mirror):
+    keys = Restriction(network, "/paid")
+    network.start_origins(2, *keys.trust_arguments)
+    data = bytearray(os.urandom(3_000_000))
+    versions = [Content(f"/paid/game/{number}", network.make_path("tree")) for number in (1, 2)]
+    secrets = [b"/paid", bytes(data[1000:1016])]
+    for version, arguments in zip(versions, ([], ["--base", versions[0].name])):
+        data[5000::20_000] = os.urandom(150)
+        version.path.mkdir()
+        (version.path / "data").write_bytes(data)
+        content_id = keys.publish_content(version, *arguments)
+        secrets += [content_id, content_id.hex().encode(),
+                    get_record_path(mirror, version.name).name.encode()]
+    keys.change_name("channel", "set", "/paid/stable", versions[1].name)
+    assert mirror.run_sync(*keys.trust_arguments)["contents"] == 0
+    mirror.run_sync(*keys.trust_arguments, "--issuer-key", keys.private_key, expected_code=2)
+    assert mirror.run_sync(*keys.trust_arguments, "--issuer-key", keys.issuer_key)["records"] >= 3
+    assert not any(map(mirror.read_all_bytes().__contains__, secrets))
+    output_path = network.make_path("console") / "game"
+
+    def run_fetch(name, *arguments, expected_code=0):
+        fetch = network.start_fetch(Content(name, None), [mirror], *arguments, keys=keys,
+                                    output_path=output_path)
+        fetch.wait_for_exit(expected_code)
+        return json.loads(fetch.read_stdout())
+
+    run_fetch(versions[0].name, expected_code=8)
+    for prefix, name in ("/paid/game/2", versions[0].name), ("/paid/stable", "/paid/stable"):
+        assert "valid only for" in run_fetch(name, *Console(keys, prefix).arguments, expected_code=8)["error"]
+    console = Console(keys)
+    for version, name, max_bytes in [(versions[0], versions[0].name, 3.2e6),
+                                     (versions[1], "/paid/stable", 1e6),
+                                     (versions[0], versions[0].name, 1e6)]:
+        assert run_fetch(name, *console.arguments)["mirror_bytes"] < max_bytes
+        run_command(*DIFF_COMMAND, version.path, output_path)
 
 
 @pytest.mark.parametrize("name", ["/game/stable", "/game/file"])
