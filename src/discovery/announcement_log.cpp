@@ -53,6 +53,18 @@ void AnnouncementLog::add_withdrawal(TimePoint now, const Withdrawal& withdrawal
   entry.source_face_id = source_face_id;
 }
 
+void AnnouncementLog::withdraw_validations(TimePoint now, FaceId face_id, const NodeCertificate& neighbor) {
+  std::map<Bytes, bool> is_neighbor_certificate;
+  for (const auto& [announcer_id, entry] : entries_) {
+    if (entry.is_withdrawn() || entry.source_face_id != face_id) continue;
+    const Bytes& der = entry.announcement->get_announcement().validator.certificate_der;
+    const auto [item, is_new] = is_neighbor_certificate.try_emplace(der);
+    if (is_new) item->second = entry.announcement->get_root()->verify_certificate(der) == neighbor;
+    if (item->second)
+      add_withdrawal(now, {announcer_id, entry.announcement->get_claim().sequence_number}, std::nullopt);
+  }
+}
+
 void AnnouncementLog::set_trust(TimePoint now, const RootPointer& root, std::set<std::string> revoked_names) {
   revoked_names_ = std::move(revoked_names);
   for (auto& [announcer_id, entry] : entries_) {

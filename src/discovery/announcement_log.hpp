@@ -26,6 +26,9 @@ class AnnouncementLog {
   void add_announcement(TimePoint now, const AnnouncementPointer& announcement,
                         std::optional<FaceId> source_face_id);
   void add_withdrawal(TimePoint now, const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
+
+  /// Withdraws the announcements that the neighbor on `face_id` has both validated and sent.
+  void withdraw_validations(TimePoint now, FaceId face_id, const NodeCertificate& neighbor);
   void mark_busy(AnnouncerId announcer_id, TimePoint end_time);
 
   /// Checks all announcements against `root`, and withdraws those with a signer in `revoked_names`. Later

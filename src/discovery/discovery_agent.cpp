@@ -88,11 +88,21 @@ void DiscoveryAgent::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   const bool is_daemon = face.remote_role == Role::kRouter || face.remote_role == Role::kOrigin;
   if (is_daemon && face.remote_node_id != faces_->get_options().node_id) sent_versions_[face_id] = {};
+  if (is_daemon && !face.is_outgoing && face.remote_certificate)
+    child_certificates_[face_id] = *face.remote_certificate;
   handle_face_liveness(now, face_id, FaceState::kUp);
 }
 
 void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
-  if (sent_versions_.erase(face_id) > 0) validator_.handle_face_loss(now, face_id);
+  if (sent_versions_.erase(face_id) > 0) handle_neighbor_loss(now, face_id);
+  child_certificates_.erase(face_id);
+}
+
+// A child can fail together with the routers that it has validated. Those that run announce themselves again.
+void DiscoveryAgent::handle_neighbor_loss(TimePoint now, FaceId face_id) {
+  validator_.handle_face_loss(now, face_id);
+  if (const auto child = child_certificates_.find(face_id); child != child_certificates_.end())
+    log_.withdraw_validations(now, face_id, child->second);
 }
 
 // With its previous root, the neighbor may have dropped announcements that it could not verify.
@@ -104,7 +114,7 @@ void DiscoveryAgent::handle_certificate_change(FaceId face_id) {
 
 void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
   if (!sent_versions_.contains(face_id)) return;
-  if (state == FaceState::kSilent) validator_.handle_face_loss(now, face_id);
+  if (state == FaceState::kSilent) handle_neighbor_loss(now, face_id);
   flood_time_ = now;
   flooded_load_version_ = 0;
   if (announcer_) announcement_time_ = now;

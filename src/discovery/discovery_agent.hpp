@@ -36,6 +36,7 @@ class DiscoveryAgent final : private FaceListener {
   void handle_certificate_change(FaceId face_id) override;
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
+  void handle_neighbor_loss(TimePoint now, FaceId face_id);
   void handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report);
   [[nodiscard]] std::vector<FaceId> list_responding_neighbors() const;
   void send_message(FaceId face_id, const DiscoveryMessage& message);
@@ -52,7 +53,8 @@ class DiscoveryAgent final : private FaceListener {
   LoadLog load_log_;
   AddressValidator validator_;
   std::optional<Announcer> announcer_;
-  std::map<FaceId, SentVersions> sent_versions_;  ///< For each face to a router or an origin.
+  std::map<FaceId, SentVersions> sent_versions_;          ///< For each face to a router or an origin.
+  std::map<FaceId, NodeCertificate> child_certificates_;  ///< For the incoming ones among them.
   uint64_t flooded_version_ = 0;
   uint64_t flooded_load_version_ = 0;
   TimePoint load_update_time_;  ///< The earliest time of the next one.
