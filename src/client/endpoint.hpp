@@ -91,6 +91,10 @@ struct Endpoint {
   TimePoint progress_time = TimePoint::min();  ///< Of the last innovative slice that counts as progress.
   int unanswered_count = 0;                    ///< Consecutive faces that never had a session.
 
+  // After trials in which it has neither delivered nor announced a turn.
+  TimePoint unusable_end_time = TimePoint::min();
+  int unusable_count = 0;
+
   [[nodiscard]] bool is_open() const { return state != EndpointState::kClosed; }
   [[nodiscard]] bool is_tcp() const { return network_path.is_tcp(); }
   [[nodiscard]] bool is_draining() const { return load == RouterLoad::kDraining; }

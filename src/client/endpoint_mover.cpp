@@ -122,9 +122,13 @@ void EndpointMover::update_candidate(TimePoint now, const Endpoint& candidate, d
   if (!is_better) return;
   if (*is_better) {
     failed_trial_count_ = 0;
-  } else if (is_offered_ && candidate.has_delivered() && !is_waiting(candidate)) {
-    trial_retry_time_ =
-        now + apply_doublings(kMinTrialRetryDelay, failed_trial_count_++, kMaxEndpointRetryDoublings);
+  } else if (is_offered_ && !is_waiting(candidate)) {
+    if (candidate.has_delivered() && !candidate.face.status.is_quarantined) {
+      trial_retry_time_ =
+          now + apply_doublings(kMinTrialRetryDelay, failed_trial_count_++, kMaxEndpointRetryDoublings);
+    } else {
+      table_->mark_unusable(now, candidate);
+    }
   }
   table_->set_state(now, *is_better ? *source : candidate, EndpointState::kClosed);
   if (!*is_better) return;

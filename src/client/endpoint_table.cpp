@@ -14,6 +14,9 @@ constexpr uint64_t kMaxDependentSlicesPerInnovative = 2;
 
 constexpr ptrdiff_t kMaxReferredEndpoints = 64;
 
+/// It covers several offers at a short backlog. The doublings reach the interval of those at a long one.
+constexpr Duration kMinUnusableTime = 8s;
+
 bool has_network_path(const Endpoint& endpoint, const NetworkPath& network_path) {
   return endpoint.network_path.socket_index == network_path.socket_index &&
          endpoint.network_path.protocol == network_path.protocol &&
@@ -99,14 +102,18 @@ const Endpoint* EndpointTable::add_load_notice(TimePoint now, const Endpoint& se
   FaceMeasurement& face = get_entry(sender).face;
   face.overload = notice.overload;
   face.rate_limit_pps = notice.rate_limit_pps ? static_cast<double>(*notice.rate_limit_pps) : INFINITY;
-  if (!notice.offer || is_pinned_) return nullptr;
-  add_referred_routers(sender.network_path, {*notice.offer});
-  NetworkPath target_path = sender.network_path;
-  target_path.remote = notice.offer->address;
-  const Endpoint* target = find_endpoint(target_path);
-  if (target == nullptr || target->is_open() || now < target->retry_time) return nullptr;
-  get_entry(*target).was_offered = true;
-  return target;
+  if (is_pinned_) return nullptr;
+  for (const ReferredRouter& offer : notice.offers) {
+    add_referred_routers(sender.network_path, {offer});
+    NetworkPath target_path = sender.network_path;
+    target_path.remote = offer.address;
+    const Endpoint* target = find_endpoint(target_path);
+    if (target == nullptr || (!target->is_open() && now < target->unusable_end_time)) continue;
+    if (target->is_open() || now < target->retry_time) return nullptr;
+    get_entry(*target).was_offered = true;
+    return target;
+  }
+  return nullptr;
 }
 
 void EndpointTable::add_referred_routers(const NetworkPath& network_path,
@@ -213,6 +220,12 @@ void EndpointTable::close_face(TimePoint now, Endpoint& endpoint) {
 
 void EndpointTable::delay_retry(const Endpoint& endpoint, TimePoint retry_time) {
   get_entry(endpoint).retry_time = std::max(endpoint.retry_time, retry_time);
+}
+
+void EndpointTable::mark_unusable(TimePoint now, const Endpoint& endpoint) {
+  get_entry(endpoint).unusable_end_time =
+      now +
+      apply_doublings(kMinUnusableTime, get_entry(endpoint).unusable_count++, kMaxEndpointRetryDoublings);
 }
 
 void EndpointTable::reopen_faces(TimePoint now) {

@@ -39,6 +39,9 @@ class EndpointTable {
   /// Postpones the next probe of `endpoint` to at least `retry_time`.
   void delay_retry(const Endpoint& endpoint, TimePoint retry_time);
 
+  /// Skips `endpoint` among the offers for a time that doubles with each call.
+  void mark_unusable(TimePoint now, const Endpoint& endpoint);
+
   /// Gives each open endpoint a new face. A quarantined face stays, because a new one would be trusted again.
   void reopen_faces(TimePoint now);
 

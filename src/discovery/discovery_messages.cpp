@@ -62,7 +62,7 @@ void write_fields(ByteWriter& writer, const LoadNotice& notice) {
   write_enumerator(writer, notice.overload);
   write_optional(writer, notice.rate_limit_pps,
                  [](ByteWriter& output, uint32_t rate_pps) { output.write_varint(rate_pps); });
-  write_optional(writer, notice.offer, write_referred_router);
+  write_list(writer, notice.offers, write_referred_router);
 }
 
 LoadReport read_load_report(ByteReader& reader) {
@@ -102,7 +102,7 @@ std::optional<DiscoveryMessage> read_discovery_message(ByteReader& reader) {
       return LoadNotice{
           reader.read_enum(Overload::kConfirmed),
           read_optional(reader, [](ByteReader& input) { return input.read_varint<uint32_t>(); }),
-          read_optional(reader, read_referred_router)};
+          read_list(reader, kMaxOfferCount, read_referred_router)};
     default:
       return std::nullopt;
   }

@@ -91,4 +91,18 @@ std::optional<ReferredRouter> select_offer(TimePoint now, const RouterSample& ow
   return std::nullopt;
 }
 
+std::vector<ReferredRouter> select_offers(TimePoint now, const RouterSample& own, Overload overload,
+                                          ClientTurn turn, std::vector<RouterSample> samples,
+                                          Random& random) {
+  const int near_length = samples.empty() ? 0 : std::max(own.prefix_length, samples.front().prefix_length);
+  std::vector<ReferredRouter> offers;
+  while (std::optional<ReferredRouter> offer = select_offer(now, own, overload, turn, samples, random)) {
+    const auto sample = std::ranges::find(samples, offer->address, &RouterSample::address);
+    offers.push_back({offer->address, sample->prefix_length < near_length});
+    if (offers.size() == kMaxOfferCount || sample->load.backlog_time > 0s || !own.load.is_full()) break;
+    samples.erase(sample);
+  }
+  return offers;
+}
+
 }  // namespace rankcast

@@ -21,4 +21,9 @@ std::optional<ReferredRouter> select_offer(TimePoint now, const RouterSample& ow
                                            ClientTurn turn, std::span<const RouterSample> samples,
                                            Random& random);
 
+/// A router that consoles cannot use has room for ever. So each offered router with room is followed by the
+/// offer that select_offer() makes without it.
+std::vector<ReferredRouter> select_offers(TimePoint now, const RouterSample& own, Overload overload,
+                                          ClientTurn turn, std::vector<RouterSample> samples, Random& random);
+
 }  // namespace rankcast

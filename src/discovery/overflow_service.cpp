@@ -48,9 +48,9 @@ void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   Client& client = clients_[face_id] = {.sent_bytes = count_sent_ip_bytes(face), .data_time = now};
   const Overload overload = router_->load_meter.get_overload();
   // The client cannot judge an offer before it has measured its link.
-  std::ignore = make_offer(now, {}, Overload::kNone, face_id, client);
+  std::ignore = make_offers(now, {}, Overload::kNone, face_id, client);
   client.offer_time = now + kMinOfferInterval;
-  send_notice(face_id, client, overload, std::nullopt);
+  send_notice(face_id, client, overload, {});
   if (next_update_time_ != kNoDeadline) return;
   update_time_ = now;
   next_update_time_ = now + kNoticeUpdateInterval;
@@ -78,17 +78,18 @@ TimePoint OverflowService::poll(TimePoint now) {
     }
     if (is_overloaded(overload) && !is_overloaded(client.notice.overload)) client.offer_time = now;
     send_notice(face_id, client, overload,
-                now >= client.offer_time ? make_offer(now, load, overload, face_id, client) : std::nullopt);
+                now >= client.offer_time ? make_offers(now, load, overload, face_id, client)
+                                         : std::vector<ReferredRouter>());
   }
   router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load);
   next_update_time_ = clients_.empty() ? kNoDeadline : now + kNoticeUpdateInterval;
   return next_update_time_;
 }
 
-std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const PortLoad& load,
-                                                          Overload overload, FaceId face_id, Client& client) {
+std::vector<ReferredRouter> OverflowService::make_offers(TimePoint now, const PortLoad& load,
+                                                         Overload overload, FaceId face_id, Client& client) {
   const DiscoveryOptions& options = router_->options;
-  if (!options.has_settings()) return std::nullopt;
+  if (!options.has_settings()) return {};
   const FaceInfo& face = *faces_->find_face(face_id);
   const IpAddress& client_ip = face.path.remote.ip;
   const std::vector<RouterSample> samples =
@@ -104,13 +105,13 @@ std::optional<ReferredRouter> OverflowService::make_offer(TimePoint now, const P
                                  : kIdleOfferInterval);
   const ClientTurn turn =
       std::isfinite(face.send_rate_limit_pps) ? ClientTurn::kWaiting : ClientTurn::kServed;
-  const std::optional<ReferredRouter> offer = select_offer(now, own, overload, turn, samples, random_);
-  if (offer && is_overloaded(overload)) router_->load_meter.add_trial();
-  return offer;
+  std::vector<ReferredRouter> offers = select_offers(now, own, overload, turn, samples, random_);
+  if (!offers.empty() && is_overloaded(overload)) router_->load_meter.add_trial();
+  return offers;
 }
 
 void OverflowService::send_notice(FaceId face_id, Client& client, Overload overload,
-                                  std::optional<ReferredRouter> offer) {
+                                  std::vector<ReferredRouter> offers) {
   LoadNotice notice{.overload = overload};
   if (const std::optional<double>& limit_bps = router_->options.overflow_limit_bps;
       limit_bps && client.is_remote) {
@@ -123,9 +124,9 @@ void OverflowService::send_notice(FaceId face_id, Client& client, Overload overl
     notice.rate_limit_pps = is_unchanged ? client.notice.rate_limit_pps
                                          : static_cast<uint32_t>(std::min<double>(rate_pps, UINT32_MAX));
   }
-  if (std::exchange(client.notice, notice) == notice && !offer) return;
-  notice.offer = offer;
-  offer_count_ += offer ? 1 : 0;
+  if (std::exchange(client.notice, notice) == notice && offers.empty()) return;
+  offer_count_ += offers.empty() ? 0 : 1;
+  notice.offers = std::move(offers);
   faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(notice),
                        MessageUrgency::kRoutine);
 }

@@ -18,7 +18,7 @@ class OverflowService final : private FaceListener {
 
  private:
   struct Client {
-    LoadNotice notice;         ///< The last one, without its offer.
+    LoadNotice notice;         ///< The last one, without its offers.
     TimePoint offer_time;      ///< Of the next draw.
     uint64_t sent_bytes = 0;   ///< IP bytes, at the last update.
     uint64_t slice_count = 0;  ///< Sent, at the last update.
@@ -31,9 +31,9 @@ class OverflowService final : private FaceListener {
   void handle_face_down(TimePoint now, FaceId face_id) override;
 
   /// Also updates `client.is_remote`.
-  std::optional<ReferredRouter> make_offer(TimePoint now, const PortLoad& load, Overload overload,
-                                           FaceId face_id, Client& client);
-  void send_notice(FaceId face_id, Client& client, Overload overload, std::optional<ReferredRouter> offer);
+  std::vector<ReferredRouter> make_offers(TimePoint now, const PortLoad& load, Overload overload,
+                                          FaceId face_id, Client& client);
+  void send_notice(FaceId face_id, Client& client, Overload overload, std::vector<ReferredRouter> offers);
 
   FaceTable* faces_;
   RouterDiscovery* router_;

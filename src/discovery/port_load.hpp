@@ -5,6 +5,7 @@
 #include <climits>
 #include <cmath>
 #include <optional>
+#include <vector>
 
 #include "base/time.hpp"
 #include "discovery/referral.hpp"
@@ -54,11 +55,16 @@ enum class Overload : uint8_t {
 
 inline bool is_overloaded(Overload overload) { return overload >= Overload::kSuspected; }
 
+inline constexpr size_t kMaxOfferCount = 4;
+
 /// From a router to a client. The default describes a router that has sent none.
 struct LoadNotice {
   Overload overload = Overload::kNone;
   std::optional<uint32_t> rate_limit_pps;  ///< The part of `overflow-limit` for this remote client.
-  std::optional<ReferredRouter> offer;     ///< A less loaded or nearer router, which the client should try.
+
+  /// Less loaded or nearer routers, at most kMaxOfferCount. The client should try the first one that has not
+  /// failed it.
+  std::vector<ReferredRouter> offers;
 
   bool operator==(const LoadNotice&) const = default;
 };

@@ -74,6 +74,21 @@ TEST(OfferPolicyTest, OffersARemoteRouterOnlyWhileTheRegionIsFull) {
               has_fractions({0, 0, 1}));
 }
 
+TEST(OfferPolicyTest, RemoteRouterFollowsANearOneWithRoom) {
+  const RouterSample own = make_router(0, kNearLength, 100s);
+  const RouterSample far = make_router(2, -1);
+  Random random(1);
+  for (const Duration backlog_time : {0s, 10s}) {
+    const RouterSample near = make_router(1, kNearLength, backlog_time);
+    std::vector<ReferredRouter> expected{{near.address}};
+    if (backlog_time == 0s) expected.push_back({far.address, true});
+    std::vector<ReferredRouter> offers;
+    while (offers.empty() || offers.front().is_remote)
+      offers = select_offers(kNow, own, Overload::kConfirmed, ClientTurn::kWaiting, {near, own, far}, random);
+    EXPECT_EQ(offers, expected);
+  }
+}
+
 TEST(OfferPolicyTest, SuspectedOverloadNeedsAGainThatTheClientCanVerify) {
   const RouterSample own = make_router(0, kNearLength, 100s);
   EXPECT_THAT(measure_offers({own, make_router(1, -1, 50s)}, 0, Overload::kSuspected), testing::Each(0));

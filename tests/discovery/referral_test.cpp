@@ -130,6 +130,20 @@ TEST_F(ReferralTest, WithdrawalHoldsUntilANewerAnnouncementWhichExpires) {
   EXPECT_THAT(refer_client().routers, IsEmpty());
 }
 
+TEST_F(ReferralTest, LossOfANeighborWithdrawsOnlyWhatItHasValidatedAndSent) {
+  const auto receive_announcement = [&](const Announcement& announcement, FaceId face_id) {
+    log.add_announcement(now, std::make_shared<CheckedAnnouncement>(announcement, validator), face_id);
+  };
+  Announcement relayed = make_announcement(2, 24);
+  relayed.validator = countersign_claim(relayed.claim, *make_identity(98));
+  receive_announcement(make_announcement(1, 24), FaceId{7});
+  receive_announcement(relayed, FaceId{7});
+  receive_announcement(make_announcement(3, 24), FaceId{8});
+  log.withdraw_validations(now, FaceId{7}, validator->get_certificate());
+  EXPECT_THAT(refer_client().routers, testing::UnorderedElementsAre(ReferredRouter{make_address(2)},
+                                                                    ReferredRouter{make_address(3)}));
+}
+
 TEST_F(ReferralTest, ReportsTheEgressAndCpuLimitsWithHysteresis) {
   using enum RouterLoad;
   router.load_meter.set_worker_load(0, {0.1, 0.5e9});
@@ -193,7 +207,7 @@ TEST_F(ReferralTest, MessagesRoundTripAndRejectTruncation) {
            refer_client(), announcement.claim, AddressProof{7}, announcement, Withdrawal{AnnouncerId{3}, 4},
            BusyReport{AnnouncerId{5}}, RouterDrainRequest{}, RouterDrainStatus{6},
            LoadUpdate{{{AnnouncerId{7}, 8, {9s, 10, false, true, true}}}},
-           LoadNotice{Overload::kSuspected, 11, ReferredRouter{make_address(12), true}}}) {
+           LoadNotice{Overload::kSuspected, 11, {{make_address(12), true}, {make_address(13)}}}}) {
     Bytes bytes = encode_discovery_message(message);
     EXPECT_EQ(parse_discovery_message(MessageChannel::kDiscovery, bytes), message);
     bytes.pop_back();
