@@ -31,6 +31,7 @@ bool has_changed_significantly(const ServiceDemand& previous, const ServiceDeman
     return 5 * (high - low) > high;
   };
   return previous.fetch_id != demand.fetch_id || previous.is_path_idle != demand.is_path_idle ||
+         previous.is_background != demand.is_background ||
          (previous.remaining_bytes == 0) != (demand.remaining_bytes == 0) ||
          has_changed(&ServiceDemand::console_rate_bps) || has_changed(&ServiceDemand::face_rate_bps) ||
          has_changed(&ServiceDemand::free_rate_bps);
@@ -43,7 +44,7 @@ ServiceClient::ServiceClient(FaceTable& faces, Consumer& consumer) : faces_(&fac
 }
 
 void ServiceClient::begin_fetch(uint64_t fetch_id) {
-  demand_ = {.fetch_id = fetch_id};
+  demand_ = {.fetch_id = fetch_id, .is_background = demand_.is_background};
   start_time_.reset();
   fetch_wait_end_time_.reset();
 }

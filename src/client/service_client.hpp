@@ -22,6 +22,7 @@ class ServiceClient final : private FaceListener {
 
   /// `fetch_id` is random.
   void begin_fetch(uint64_t fetch_id);
+  void set_background(bool is_background) { demand_.is_background = is_background; }
   void set_download_size(uint64_t received_bytes, uint64_t remaining_bytes);
 
   /// Updates the waits, and sends the declarations that are due. Call it after

@@ -35,6 +35,9 @@ constexpr double kMaxSuccessCount = 2;
 constexpr double kSlowPortDeficitSeconds = 0.25;
 constexpr double kCapacityMemorySeconds = 10;
 
+/// Only equal sharing can show a larger fall.
+constexpr double kMinCapacityFraction = 0.9;
+
 /// A higher capacity means that the port has recovered, or that a new console does not cross the bottleneck.
 constexpr double kMaxCapacityGrowth = 1.2;
 
@@ -67,6 +70,7 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
       is_rate_confirmed() && goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
     goodputs_.discard_samples(kCount);
     send_rates_ = goodputs_;
+    max_capacity_ = 0;
     deficit_s_ = 0;
   }
   if (is_ordering_ && get_capacity() > 0) {
@@ -82,7 +86,9 @@ bool AdmissionController::is_cpu_saturated() const { return cpu_loads_.get_mean(
 
 double AdmissionController::get_peak_decay() const {
   if (!is_ordering_ || is_cpu_saturated()) return 1;
-  return deficit_s_ > kSlowPortDeficitSeconds ? kSampleSeconds / kCapacityMemorySeconds : 0;
+  return deficit_s_ > kSlowPortDeficitSeconds && get_capacity() > kMinCapacityFraction * max_capacity_
+             ? kSampleSeconds / kCapacityMemorySeconds
+             : 0;
 }
 
 void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& sample) {
@@ -96,7 +102,7 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   const bool is_steady = is_cpu_saturated() || std::abs(other_rate - capacity) < kRateTolerance * capacity;
   is_ordering_ = sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
-  min_capacity_ = capacity;
+  min_capacity_ = max_capacity_ = capacity;
   is_confirmed_ = false;
   sample_count_ = 0;
   deficit_s_ = 0;
@@ -125,6 +131,7 @@ void AdmissionController::update_deficit() {
 
 void AdmissionController::check_attempt(TimePoint now, const PortSample& sample) {
   min_capacity_ = cpu_headroom_ ? INFINITY : std::min(min_capacity_, get_capacity());
+  max_capacity_ = std::max(max_capacity_, get_capacity());
   const bool has_failed = deficit_s_ > kMaxDeficitSeconds;
   if (!has_failed && get_admitted_rate() < kMinLoad * sample.demand_rate &&
       goodputs_.get_mean(kSamplesPerPeriod / 2) < kMaxCapacityGrowth * min_capacity_)

@@ -51,6 +51,7 @@ class AdmissionController {
   RateHistory cpu_loads_;
 
   double min_capacity_ = 0;  // During the latest attempt, or 0.
+  double max_capacity_ = 0;  // The same, since the port last slowed.
   double deficit_s_ = 0;     // The time of the port that this attempt has lost, beyond the tolerance.
   std::optional<double> cpu_headroom_;  // The doublings of the admitted rate, while the CPU is the port.
   bool is_ordering_ = false;

@@ -21,6 +21,9 @@ struct FaceReport {
   double cpu_load = 0;  ///< Of its worker.
 };
 
+/// A policer or other traffic can limit a console to less than it declares. Only serving it shows that.
+enum class RateCheck : uint8_t { kPending, kRunning, kDone };
+
 /// All faces that declare one fetch.
 struct Console {
   // ConsoleTable sets these.
@@ -41,7 +44,9 @@ struct Console {
   // admit_consoles() sets these.
   bool is_urgent = false;
   double rate_fraction = 1;  ///< Of its demand, if it is served. Only the last admitted console gets less.
-  TimePoint admission_time;
+  RateCheck rate_check = RateCheck::kPending;
+  double other_limit = INFINITY;  ///< Its goodput when it was last served, if that was far below its demand.
+  TimePoint state_time;           ///< Of the last change of `status.state`.
   ServiceStatus status;
 
   [[nodiscard]] double get_remaining_bytes() const { return static_cast<double>(demand.remaining_bytes); }

@@ -122,8 +122,8 @@ void PortScheduler::update_schedule(TimePoint now) {
 void PortScheduler::order_consoles(TimePoint now) {
   status_.fair_rate_bps = std::min(status_.rate_bps, CHAR_BIT * deadlines_.get_fair_rate());
   const double admitted_rate = policy_ == ServicePolicy::kEqual ? INFINITY : admission_.get_admitted_rate();
-  served_share_ =
-      admit_consoles(now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate()}, table_);
+  served_share_ = admit_consoles(
+      now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate(), served_share_}, table_);
   for (const auto& [fetch_id, console] : table_.get_consoles()) {
     status_.served_count += console.status.state == ServiceState::kServed ? 1 : 0;
     status_.waiting_count += console.status.state == ServiceState::kWaiting ? 1 : 0;

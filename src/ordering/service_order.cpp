@@ -21,18 +21,27 @@ constexpr double kStartedHorizonFactor = 0.6;
 /// The last admitted console gets at least this fraction of its demand, so that its requests do not stall.
 constexpr double kMinRateFraction = 0.2;
 
-/// Consoles with idle paths may share one link, so at most this fraction of the capacity starts at a time.
-constexpr double kIdlePathFraction = 0.25;
+/// Consoles with idle paths may share one link, so trials for at most this fraction of the capacity start at
+/// a time.
+constexpr double kTrialFraction = 0.25;
 
-// A served console that stays far below the others has another limit than the port, whatever it declares.
+// A served console that stays far below its share has another limit than the port, whatever it declares.
 constexpr Duration kSettlingTime = 2500ms;
-constexpr double kMaxLevelRatio = 2;
+constexpr double kMaxShareRatio = 1.5;
+
+// A rate check delivers about 1 s of a fetch early, which shorter fetches do not repay. A console that only
+// asks for its turn leaves before the delay.
+constexpr double kMinCheckedServiceSeconds = 60;
+constexpr Duration kRateCheckDelay = 10s;
+
+/// A stall must not make the announced finish infinite.
+constexpr double kMinCheckedRateFraction = 0.01;
 
 /// In the order of service.
 enum class Precedence : uint8_t {
-  kUrgent,    ///< It has no laxity, so it is served even above the load.
-  kStarted,   ///< It is served already.
-  kIdlePath,  ///< It may use capacity that the served consoles cannot, so it is served in addition.
+  kUrgent,   ///< It has no laxity, so it is served even above the load.
+  kStarted,  ///< It is served already.
+  kTrial,    ///< It is served in addition, because its path is idle or its rate is being checked.
   kOrdinary,
 };
 
@@ -43,21 +52,31 @@ struct Turn {
   Precedence precedence = Precedence::kOrdinary;
   double sort_key_s = 0;
 
-  [[nodiscard]] auto get_order() const { return std::pair(precedence, sort_key_s); }
+  [[nodiscard]] auto get_order() const {
+    return std::tuple(console->demand.is_background, precedence, sort_key_s);
+  }
 };
 
 bool is_served(const Console& console) { return console.status.state == ServiceState::kServed; }
 
 Precedence select_precedence(const Console& console, bool are_idle_paths_rare) {
   if (console.is_urgent) return Precedence::kUrgent;
-  if (are_idle_paths_rare && console.demand.is_path_idle) return Precedence::kIdlePath;
+  if ((are_idle_paths_rare && console.demand.is_path_idle) || console.rate_check == RateCheck::kRunning)
+    return Precedence::kTrial;
   return is_served(console) ? Precedence::kStarted : Precedence::kOrdinary;
 }
 
-Turn make_turn(double now_s, double capacity, bool are_idle_paths_rare, Console& console) {
+Turn make_turn(TimePoint now, double capacity, bool are_idle_paths_rare, Console& console) {
+  const double missing_rate = std::max(0.0, console.demand_rate - console.other_limit);
+  const double max_rate =
+      std::max(console.fetch.max_rate - missing_rate, kMinCheckedRateFraction * console.fetch.max_rate);
   const double service_time_s =
-      console.get_remaining_bytes() / std::min(console.fetch.max_rate, capacity / console.fetch.weight);
-  const double horizon_s = console.deadline_s - now_s;
+      console.get_remaining_bytes() / std::min(max_rate, capacity / console.fetch.weight);
+  if (console.rate_check == RateCheck::kPending && console.status.state == ServiceState::kWaiting &&
+      now >= console.state_time + kRateCheckDelay && service_time_s >= kMinCheckedServiceSeconds &&
+      !console.demand.is_background)
+    console.rate_check = RateCheck::kRunning;
+  const double horizon_s = console.deadline_s - to_seconds(now.time_since_epoch());
   const double laxity_s = horizon_s - service_time_s - kRampSeconds;
   const double max_laxity_s = console.is_urgent ? kMinWaitSeconds + (kUrgencyHysteresis * horizon_s) : 0;
   console.is_urgent = laxity_s <= max_laxity_s || (console.uses_tcp && console.demand.age < kTcpStartTime);
@@ -73,8 +92,7 @@ std::vector<Turn> list_turns(TimePoint now, double capacity, bool are_idle_paths
   std::vector<Turn> turns;
   double first_key_s = INFINITY;
   for (Console* console : consoles) {
-    const Turn& turn = turns.emplace_back(
-        make_turn(to_seconds(now.time_since_epoch()), capacity, are_idle_paths_rare, *console));
+    const Turn& turn = turns.emplace_back(make_turn(now, capacity, are_idle_paths_rare, *console));
     if (turn.precedence == Precedence::kOrdinary) first_key_s = std::min(first_key_s, turn.sort_key_s);
   }
   // A much earlier deadline, such as that of a small fetch, preempts a console that has laxity.
@@ -86,27 +104,17 @@ std::vector<Turn> list_turns(TimePoint now, double capacity, bool are_idle_paths
   return turns;
 }
 
-/// Returns the mean goodput of the consoles, weighted by goodput. It is near that of the ones that the port
-/// limits.
-double compute_typical_goodput(std::span<const Turn> turns) {
-  double sum = 1;
-  double square_sum = 0;
-  for (const Turn& turn : turns) {
-    sum += turn.console->mean_goodput;
-    square_sum += turn.console->mean_goodput * turn.console->mean_goodput;
-  }
-  return square_sum / sum;
-}
-
 bool has_settled(TimePoint now, const Console& console) {
-  return is_served(console) && now >= console.admission_time + kSettlingTime;
+  return is_served(console) && now >= console.state_time + kSettlingTime;
 }
 
-double estimate_demand_rate(TimePoint now, const Console& console, double typical_goodput) {
-  const double max_rate = kMaxLevelRatio * console.mean_goodput;
+void check_rate(TimePoint now, double served_share, Console& console) {
+  if (!is_served(console) || console.rate_fraction < 1) return;
   const bool has_other_limit =
-      has_settled(now, console) && console.rate_fraction == 1 && max_rate < typical_goodput;
-  return has_other_limit ? std::min(console.demand_rate, max_rate) : console.demand_rate;
+      kMaxShareRatio * console.mean_goodput < std::min(console.demand_rate, served_share);
+  if (has_other_limit && !has_settled(now, console)) return;
+  console.rate_check = RateCheck::kDone;
+  console.other_limit = has_other_limit ? console.mean_goodput : INFINITY;
 }
 
 Duration to_service_duration(double duration_s) {
@@ -121,7 +129,8 @@ void announce_waits(std::span<const Turn> turns, double served_bytes, double cap
     // When its turn comes, the served consoles still lack about half of their bytes.
     const double queue_time_s =
         (waiting_bytes + std::min(waiting_bytes, served_bytes / 2) + port_bytes) / capacity;
-    const double start_delay_s = std::max(kMinWaitSeconds, std::min(queue_time_s, turn.laxity_s));
+    const double max_delay_s = turn.console->demand.is_background ? INFINITY : turn.laxity_s;
+    const double start_delay_s = std::max(kMinWaitSeconds, std::min(queue_time_s, max_delay_s));
     waiting_bytes += port_bytes;
     turn.console->status = {ServiceState::kWaiting, to_service_duration(start_delay_s),
                             to_service_duration(start_delay_s + turn.service_time_s)};
@@ -143,32 +152,33 @@ double admit_consoles(TimePoint now, const AdmissionLimits& limits, ConsoleTable
   const auto has_idle_path = [](const Console* console) { return console->demand.is_path_idle; };
   const bool are_idle_paths_rare = 2 * std::ranges::count_if(consoles, has_idle_path) <= std::ssize(consoles);
   const std::vector<Turn> turns = list_turns(now, limits.capacity, are_idle_paths_rare, consoles);
-  const double typical_goodput = compute_typical_goodput(turns);
   double unserved_rate = 0;
   for (const VirtualFetch& fetch : table.get_undeclared_fetches())
     unserved_rate += std::min(fetch.max_rate, limits.fair_rate);
   double free_rate = limits.admitted_rate - unserved_rate;
-  double idle_path_rate = kIdlePathFraction * limits.capacity;
+  double trial_rate = kTrialFraction * limits.capacity;
   // Either the port builds no queue, like a policer, or it has grown. Only more demand shows which.
-  if (!are_idle_paths_rare) free_rate += idle_path_rate;
+  if (!are_idle_paths_rare) free_rate += trial_rate;
   double served_bytes = 0;
   std::vector<VirtualFetch> served_fetches;
   std::vector<Turn> waiting_turns;
   for (const Turn& turn : turns) {
     Console& console = *turn.console;
-    const double demand_rate = estimate_demand_rate(now, console, typical_goodput);
-    const bool is_idle_path = turn.precedence == Precedence::kIdlePath;
+    check_rate(now, limits.served_share, console);
+    const double demand_rate = std::min(console.demand_rate, kMaxShareRatio * console.other_limit);
+    const bool is_trial = turn.precedence == Precedence::kTrial;
     // A console that is about to finish declares no demand, so that its successor starts in time.
-    const bool is_additional = turn.precedence == Precedence::kUrgent ||
-                               (is_served(console) && (is_idle_path || demand_rate == 0)) ||
-                               (is_idle_path && idle_path_rate > 0);
+    const bool is_additional = (turn.precedence == Precedence::kUrgent && !console.demand.is_background) ||
+                               (is_served(console) && (is_trial || demand_rate == 0)) ||
+                               (is_trial && trial_rate > 0);
     if (!is_additional && free_rate <= 0) {
+      if (console.status.state != ServiceState::kWaiting) console.state_time = now;
       waiting_turns.push_back(turn);
       unserved_rate += std::min(console.goodput, limits.fair_rate);  // Its last requests are still answered.
       continue;
     }
-    if (is_idle_path && !has_settled(now, console)) idle_path_rate -= demand_rate;
-    if (!is_served(console)) console.admission_time = now;
+    if (is_trial && !has_settled(now, console)) trial_rate -= demand_rate;
+    if (!is_served(console)) console.state_time = now;
     console.rate_fraction =
         is_additional || demand_rate <= free_rate ? 1 : std::max(kMinRateFraction, free_rate / demand_rate);
     console.status = {ServiceState::kServed, {}, to_service_duration(turn.service_time_s)};

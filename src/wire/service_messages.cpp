@@ -25,6 +25,7 @@ void write_service_fields(ByteWriter& writer, const ServiceDemand& demand) {
                                   demand.face_rate_bps, demand.free_rate_bps})
     writer.write_varint(quantity);
   write_flag(writer, demand.is_path_idle);
+  write_flag(writer, demand.is_background);
 }
 
 void write_service_fields(ByteWriter& writer, const ServiceStatus& status) {
@@ -36,10 +37,15 @@ void write_service_fields(ByteWriter& writer, const ServiceStatus& status) {
 
 std::optional<ServiceMessage> read_service_fields(uint64_t type, ByteReader& reader) {
   if (type == ServiceMessage(ServiceDemand{}).index()) {
-    return ServiceDemand{reader.read_integer<uint64_t>(), read_service_duration(reader),
-                         read_service_quantity(reader),   read_service_quantity(reader),
-                         read_service_quantity(reader),   read_service_quantity(reader),
-                         read_service_quantity(reader),   read_flag(reader)};
+    return ServiceDemand{reader.read_integer<uint64_t>(),
+                         read_service_duration(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_service_quantity(reader),
+                         read_flag(reader),
+                         read_flag(reader)};
   }
   if (type != ServiceMessage(ServiceStatus{}).index()) return std::nullopt;
   return ServiceStatus{read_extensible_enum(reader, ServiceState::kWaiting, ServiceState::kUnordered),

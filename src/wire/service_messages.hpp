@@ -19,6 +19,7 @@ struct ServiceDemand {
   uint64_t face_rate_bps = 0;     ///< The part of `console_rate_bps` that is due to this face.
   uint64_t free_rate_bps = 0;     ///< What this face can add to the served ones. 0 just before the finish.
   bool is_path_idle = false;      ///< The face waits, although its round trips show no queue.
+  bool is_background = false;     ///< The fetch yields to all that are not.
 
   bool operator==(const ServiceDemand&) const = default;
 };

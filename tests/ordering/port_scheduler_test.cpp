@@ -186,6 +186,17 @@ TEST(PortSchedulerTest, KeepsThePortFullForMinutesIfAllLinkRatesAreOverstated) {
   }
 }
 
+TEST(PortSchedulerTest, LongFetchesBehindPolicersMeetTheirDeadlines) {
+  Crowd crowd = make_crowd();
+  for (FluidConsole& console : crowd) {
+    if (console.link_rate > 12e6 && console.link_rate < 15e6) console.limit_rate = 2.5e6 / 8;
+    console.link_rate /= 8;
+  }
+  const Comparison result = compare_policies(crowd, [](double) { return kPortRate / 8; });
+  EXPECT_GT(result.mean_gain, 1.45);
+  EXPECT_LT(result.max_stretch, 1.1);
+}
+
 TEST(PortSchedulerTest, ConsolesWithoutDeclarationsKeepTheirShares) {
   for (const size_t stride : {2, 10}) {
     Crowd crowd = make_crowd();

@@ -72,6 +72,14 @@ TEST_F(ServiceOrderTest, SuccessorStartsWhileAConsoleFinishes) {
   EXPECT_EQ(admit_links(1), (Indices{0, 1}));
 }
 
+TEST_F(ServiceOrderTest, BackgroundFetchYieldsEvenWithoutLaxity) {
+  add_console(5, ServiceState::kServed).demand.is_background = true;
+  add_console(20).demand.is_background = true;
+  add_console(500);
+  EXPECT_EQ(admit_links(1), Indices{2});
+  EXPECT_EQ(admit_links(2), (Indices{0, 2}));
+}
+
 TEST_F(ServiceOrderTest, FewIdlePathsAreServedInAdditionAndManyRaiseTheLoad) {
   add_console(40, ServiceState::kServed);
   Console& second = add_console(50);
