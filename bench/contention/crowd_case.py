@@ -6,6 +6,7 @@ import dataclasses
 import filecmp
 import math
 import random
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -15,9 +16,8 @@ from peers import Content, create_peer
 from shaped_topology import FIRST_ACCESS_LINK_NUMBER, ShapedTopology
 from topology import Link, get_client_address
 
-FULL_RATE_DURATION_S = 40  # The bottleneck needs this long for the content of all consoles.
 ARRIVAL_DURATION_S = 10
-FETCH_TIMEOUT_S = 4 * FULL_RATE_DURATION_S
+FETCH_TIMEOUT_S = 160
 FLUID_STEP_S = 0.005
 
 
@@ -57,6 +57,7 @@ class CrowdCase:
     access_mbps: int
     shared_mbps: int
     buffer_ms: int
+    full_rate_duration_s: int = 40  # The bottleneck needs this long for the content of all consoles.
 
     @property
     def name(self) -> str:
@@ -64,7 +65,7 @@ class CrowdCase:
 
     @property
     def size_bytes(self) -> int:
-        return self.shared_mbps * 10**6 // 8 * FULL_RATE_DURATION_S // self.console_count
+        return self.shared_mbps * 10**6 // 8 * self.full_rate_duration_s // self.console_count
 
     def sample_consoles(self, seed: int) -> list[Console]:
         """Loss is independent: a burst that lasts a number of packets stalls TCP's backoff for minutes."""
@@ -83,6 +84,7 @@ class CrowdCase:
                 topology.add_link(console.link_number, console.link, seed)
             times_s = measure_fetch_times_s(consoles, peer_name, topology, content, Path(directory))
             record: Record = {
+                "mean_s": statistics.mean(times_s), "slowest_s": max(times_s),
                 "drop_percent": 100 * topology.read_drop_ratio(), "links": topology.stop_links(),
                 "sent_percent": 100 * topology.read_sent_bytes() / (self.size_bytes * self.console_count)}
         fair_times_s = compute_fair_times_s(consoles, self.shared_mbps, self.size_bytes)
@@ -90,6 +92,23 @@ class CrowdCase:
         return {**record, "case": self.name, "peer": peer_name, "seed": seed, "value": max(excess_percents),
                 "consoles": [{**dataclasses.asdict(console), "excess_percent": excess_percent}
                              for console, excess_percent in zip(consoles, excess_percents)]}
+
+
+class SimultaneousCrowdCase(CrowdCase):
+    """The consoles start within 2 s. Their links differ by up to 12 times, and `access_mbps` is the mean."""
+
+    @property
+    def name(self) -> str:
+        return super().name.replace("crowd/", "crowd/simultaneous/")
+
+    def sample_consoles(self, seed: int) -> list[Console]:
+        generator = random.Random(seed)
+        weights = [12 ** (index / self.console_count) for index in range(self.console_count)]
+        return [Console(FIRST_ACCESS_LINK_NUMBER + index,
+                        Link(self.access_mbps * weight / statistics.mean(weights), buffer_ms=50,
+                             rtt_ms=generator.uniform(10, 50), loss_rate=generator.uniform(0.01, 0.08)),
+                        generator.uniform(0, 2))
+                for index, weight in enumerate(weights)]
 
 
 def measure_fetch_times_s(consoles: list[Console], peer_name: str, topology: ShapedTopology, content: Content,

@@ -18,15 +18,15 @@ from pathlib import Path
 
 from cases import Record
 from compare_peers import format_cell
-from crowd_case import CrowdCase
+from crowd_case import CrowdCase, SimultaneousCrowdCase
 from peers import RANKCAST, Content
 from share_case import ShareCase, list_share_cases
 from topology import BUILD_DIRECTORY
 
-TCP_PEER_NAME = "curl-bbr"
-
 # The case name prefix, the record key and the title of each table.
 TABLES = [("crowd", "value", "Slowest console's excess over its fair time, %"),
+          ("crowd", "mean_s", "Mean fetch, s"),
+          ("crowd", "slowest_s", "Slowest fetch, s"),
           ("crowd", "drop_percent", "Packets dropped at the bottleneck, %"),
           ("crowd", "sent_percent", "IP bytes sent per 100 content bytes"),
           ("share", "value", "Rate per console, % of an equal share"),
@@ -42,6 +42,7 @@ def list_cases() -> list[ContentionCase]:
           for console_count, access_mbps, shared_mbps in ((2, 100, 100), (20, 12, 200), (20, 100, 500),
                                                           (100, 40, 100), (120, 100, 300))
           for buffer_ms in (20, 200)),
+        SimultaneousCrowdCase(32, 40, 160, 30, full_rate_duration_s=80),
         *list_share_cases(),
     ]
 
@@ -75,10 +76,11 @@ def run_cases(cases: list[ContentionCase], arguments: argparse.Namespace,
     def measure_cell(case: ContentionCase, binary_path: Path | None, seed: int) -> Record:
         """Runs TCP if `binary_path` is None."""
         content = contents[case.size_bytes, binary_path or arguments.binary_paths[0]]
-        record = case.measure_run("rankcast" if binary_path else TCP_PEER_NAME, seed, content, log_path)
+        tcp_peer_name = "aria2c-bbr" if isinstance(case, SimultaneousCrowdCase) else "curl-bbr"
+        record = case.measure_run("rankcast" if binary_path else tcp_peer_name, seed, content, log_path)
         note = f" ({count} downloads failed)" if (count := record.get("failure_count")) else ""
         print(f"{case.name} {record['peer']} seed {seed}: {record['value']:.1f}{note}", file=sys.stderr)
-        return {**record, "column": str(binary_path or TCP_PEER_NAME)}
+        return {**record, "column": str(binary_path or tcp_peer_name)}
 
     runs = [(case, binary_path, seed) for seed in arguments.seeds for case in cases
             for binary_path in [*arguments.binary_paths, None] if binary_path or has_tcp_column(case)]
