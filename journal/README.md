@@ -13,6 +13,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Ordered service](ordered-service.md)
 - [Where ordered service lost time](order-losses.md)
+- [Ordered service at the size and duration of a release](long-crowds.md)
 - [Overflow: using the ports of other regions](overflow.md)
 - [Offers: why moves were late, missing or too many](overflow-offers.md)
 - [Choosing among the routers of a path](router-selection.md)
