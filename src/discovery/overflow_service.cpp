@@ -45,7 +45,7 @@ OverflowService::OverflowService(FaceTable& faces, RouterDiscovery& router)
 void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kClient) return;
-  Client& client = clients_[face_id] = {.sent_bytes = count_sent_ip_bytes(face), .data_time = now};
+  Client& client = clients_[face_id] = {.data_time = now};
   const Overload overload = router_->load_meter.get_overload();
   // The client cannot judge an offer before it has measured its link.
   std::ignore = make_offers(now, {}, Overload::kNone, face_id, client);
@@ -65,9 +65,9 @@ TimePoint OverflowService::poll(TimePoint now) {
   RemoteLoad remote_load;
   const double interval_s = to_seconds(now - std::exchange(update_time_, now));
   for (auto& [face_id, client] : clients_) {
-    const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
-    const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
     if (client.is_remote) {
+      const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
+      const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
       const uint64_t slice_count = faces_->get_answer_counts(face_id).sent_slice_count;
       if (std::exchange(client.slice_count, slice_count) != slice_count) client.data_time = now;
       client.is_active = now < client.data_time + kClientIdleTime;
@@ -99,6 +99,7 @@ std::vector<ReferredRouter> OverflowService::make_offers(TimePoint now, const Po
   const RouterSample own{.address = own_sample == samples.end() ? SocketAddress{} : own_sample->address,
                          .prefix_length = find_longest_match(options.client_prefixes, client_ip),
                          .load = load};
+  if (!client.is_remote) client.sent_bytes = count_sent_ip_bytes(face);
   client.is_remote = !samples.empty() && samples.front().prefix_length > own.prefix_length;
   client.offer_time = now + (load.is_full() || client.is_remote
                                  ? std::max(kMinOfferInterval, load.backlog_time / kOfferCountPerBacklogTime)

@@ -20,7 +20,7 @@ class OverflowService final : private FaceListener {
   struct Client {
     LoadNotice notice;         ///< The last one, without its offers.
     TimePoint offer_time;      ///< Of the next draw.
-    uint64_t sent_bytes = 0;   ///< IP bytes, at the last update.
+    uint64_t sent_bytes = 0;   ///< IP bytes, at the last update of a remote client.
     uint64_t slice_count = 0;  ///< Sent, at the last update.
     TimePoint data_time;       ///< Of the last update that followed a slice, or the start of the session.
     bool is_remote = false;

@@ -34,6 +34,8 @@ struct FaceContext {
     notify_listeners(&FaceListener::handle_face_liveness, now, face_id, state);
   }
 
+  size_t requesting_face_count = 0;  ///< Those on which the neighbor has an open Interest.
+
   void count_sent_packets(FaceInfo& info, size_t size_bytes, size_t count) {
     info.bytes_sent += size_bytes * count;
     info.packets_sent += count;

@@ -9,6 +9,20 @@ void FacePrefetcher::add_face(const Face& face) {
   faces_.push_back(&face);
 }
 
+void FacePrefetcher::add_face_info(const Face& face) {
+  __builtin_prefetch(&face.info.path);
+  __builtin_prefetch(&face.info.send_rate_limit_pps);
+  __builtin_prefetch(static_cast<const void*>(&face.session));
+  faces_.push_back(&face);
+}
+
+void FacePrefetcher::prefetch_counts() {
+  for (const Face* face : faces_) {
+    if (face->session) prefetch_object(*face->session);
+  }
+  faces_.clear();
+}
+
 void FacePrefetcher::prefetch_sessions() {
   std::erase_if(faces_, [](const Face* face) { return face->udp_transport == nullptr; });
   // Each loop follows one more pointer of all faces, so that their cache misses overlap.

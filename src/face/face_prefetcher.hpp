@@ -13,6 +13,10 @@ class FacePrefetcher {
   /// Loads what the added faces need to handle a Control packet or to send a burst, and forgets them.
   void prefetch_sessions();
 
+  /// The same two steps for a scan that only reads the counts of each face.
+  void add_face_info(const Face& face);
+  void prefetch_counts();
+
  private:
   std::vector<const Face*> faces_;
 };

@@ -304,6 +304,16 @@ const FaceInfo* FaceTable::find_face(FaceId face_id) const {
 }
 
 std::vector<FaceId> FaceTable::list_faces() const { return implementation_->registry.list_faces(); }
+
+void FaceTable::prefetch_faces(std::span<const FaceId> face_ids) const {
+  Implementation& table = *implementation_;
+  if (!table.needs_prefetch()) return;
+  for (const FaceId face_id : face_ids) {
+    if (const Face* face = table.registry.find_face(face_id)) table.prefetcher.add_face_info(*face);
+  }
+  table.prefetcher.prefetch_counts();
+}
+
 uint64_t FaceTable::get_change_count() const { return implementation_->context.face_change_count; }
 uint64_t FaceTable::get_client_ip_bytes_sent() const {
   return implementation_->context.counters.client_ip_bytes_sent;
@@ -369,6 +379,8 @@ size_t FaceTable::get_open_interest_count(FaceId face_id) const {
   const Session* session = implementation_->find_session(face_id);
   return session == nullptr ? 0 : session->get_open_interests().size();
 }
+
+size_t FaceTable::get_requesting_face_count() const { return implementation_->context.requesting_face_count; }
 
 size_t FaceTable::count_omitted_stripes(FaceId face_id) const {
   size_t stripe_count = 0;

@@ -82,6 +82,9 @@ class FaceTable final : public Node {
   [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;
   [[nodiscard]] std::vector<FaceId> list_faces() const;
 
+  /// A cache hint for find_face() and get_answer_counts(). See visit_faces().
+  void prefetch_faces(std::span<const FaceId> face_ids) const;
+
   /// Rises whenever a face is added or removed, or changes its FaceInfo::state.
   [[nodiscard]] uint64_t get_change_count() const;
 
@@ -114,6 +117,9 @@ class FaceTable final : public Node {
 
   /// Returns the number of the neighbor's Interests that have not ended, answered or not.
   [[nodiscard]] size_t get_open_interest_count(FaceId face_id) const;
+
+  /// Returns the number of faces with such an Interest.
+  [[nodiscard]] size_t get_requesting_face_count() const;
 
   /// Returns how many stripes the sources of the face's answers omit.
   [[nodiscard]] size_t count_omitted_stripes(FaceId face_id) const;

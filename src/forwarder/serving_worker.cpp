@@ -263,10 +263,7 @@ TimePoint ServingWorker::get_silence_check_time() const {
 }
 
 void ServingWorker::reject_silent_faces(TimePoint now) {
-  std::vector<FaceId> face_ids;
-  std::ranges::unique_copy(waiting_serial_numbers_ | std::views::keys | std::views::keys,
-                           std::back_inserter(face_ids));
-  for (const FaceId face_id : silence_detector_.find_silent_faces(now, face_ids))
+  for (const FaceId face_id : silence_detector_.find_silent_faces(now, list_waiting_faces()))
     silence_drop_count_ += reject_waiting_interests(now, face_id, {NackReason::kCancelled, {}});
 }
 
@@ -277,6 +274,19 @@ bool ServingWorker::forward_request(ForwarderMessage message) {
   }
   channels_->send_to_forwarder(worker_index_, std::move(message));
   return true;
+}
+
+std::vector<FaceId> ServingWorker::list_waiting_faces() const {
+  std::vector<FaceId> face_ids;
+  std::ranges::unique_copy(waiting_serial_numbers_ | std::views::keys | std::views::keys,
+                           std::back_inserter(face_ids));
+  return face_ids;
+}
+
+size_t ServingWorker::count_starved_faces() const {
+  return std::ranges::count_if(list_waiting_faces(), [this](FaceId face_id) {
+    return faces_.get_open_interest_count(face_id) > 0 && count_answered_interests(face_id) == 0;
+  });
 }
 
 size_t ServingWorker::count_waiting_interests(FaceId face_id) const {

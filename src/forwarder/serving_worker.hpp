@@ -74,6 +74,8 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
 
   /// Returns false, and counts a drop, if the forwarder's mailbox is full.
   bool forward_request(ForwarderMessage message);
+  [[nodiscard]] std::vector<FaceId> list_waiting_faces() const;
+  [[nodiscard]] size_t count_starved_faces() const;
   [[nodiscard]] size_t count_waiting_interests(FaceId face_id) const;
   [[nodiscard]] size_t count_answered_interests(FaceId face_id) const;
 
@@ -92,8 +94,7 @@ class ServingWorker final : public RouterWorker, private InterestHandler, privat
   PinLimiter pin_limiter_;
   InterestPacer interest_pacer_;
   SilenceDetector silence_detector_{faces_};
-  WorkerSampler sampler_{faces_, *channels_,
-                         [this](FaceId face_id) { return count_answered_interests(face_id); }};
+  WorkerSampler sampler_{faces_, *channels_, [this] { return count_starved_faces(); }};
   uint64_t last_serial_number_ = 0;
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;

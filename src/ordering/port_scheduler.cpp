@@ -20,8 +20,12 @@ constexpr size_t kMinBackgroundReportCount = 2000;
 
 std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t worker_index,
                                                        std::vector<FaceReport> reports) {
+  // All workers call at the same time, and would wait for each other's grants under one exclusive lock.
+  std::shared_lock grant_lock(mutex_);
+  std::vector<FaceGrant> grants = get_grants(reports);
+  grant_lock.unlock();
   const std::scoped_lock lock(mutex_);
-  reports_.at(worker_index) = std::move(reports);
+  reports_.at(worker_index).swap(reports);
   if (std::ranges::all_of(reports_, &std::vector<FaceReport>::empty)) {
     table_ = {};
     admission_ = {};
@@ -30,11 +34,19 @@ std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t wor
     return {};
   }
   report_rounds_[worker_index] = get_sample_round(now);
-  if (!is_updating_ && is_update_due(get_sample_round(now)))
-    needs_background_update() ? start_background_update(now) : update_schedule(now);
+  if (is_updating_ || !is_update_due(get_sample_round(now))) return grants;
+  if (needs_background_update()) {
+    start_background_update(now);
+    return grants;
+  }
+  update_schedule(now);
+  return get_grants(reports_[worker_index]);
+}
+
+std::vector<FaceGrant> PortScheduler::get_grants(std::span<const FaceReport> reports) const {
   std::vector<FaceGrant> grants;
-  grants.reserve(reports_[worker_index].size());
-  for (const FaceReport& report : reports_[worker_index]) grants.push_back(get_grant(report));
+  grants.reserve(reports.size());
+  for (const FaceReport& report : reports) grants.push_back(get_grant(report));
   return grants;
 }
 

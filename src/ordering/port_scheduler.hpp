@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <shared_mutex>
 
 #include "ordering/deadline_tracker.hpp"
 #include "ordering/port_status.hpp"
@@ -53,6 +54,7 @@ class PortScheduler {
   void publish_status();
   void update_schedule(TimePoint now);
   void order_consoles(TimePoint now);
+  [[nodiscard]] std::vector<FaceGrant> get_grants(std::span<const FaceReport> reports) const;
   [[nodiscard]] FaceGrant get_grant(const FaceReport& report) const;
 
   ServicePolicy policy_;
@@ -60,7 +62,7 @@ class PortScheduler {
   std::atomic<bool> is_updating_ = false;
   mutable std::mutex status_mutex_;
   PortStatus published_status_;
-  std::mutex mutex_;                              // For all members below.
+  std::shared_mutex mutex_;                       // For all members below.
   std::vector<std::vector<FaceReport>> reports_;  // By worker, like `report_rounds_`.
   std::vector<int64_t> report_rounds_;
   ConsoleTable table_;

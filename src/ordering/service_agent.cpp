@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "congestion/path_model.hpp"
+#include "face/face_scan.hpp"
 
 namespace rankcast {
 namespace {
@@ -99,7 +100,8 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   update_idle_faces();
   std::vector<FaceReport> reports;
   reports.reserve(clients_.size());
-  for (auto& [face_id, client] : clients_) reports.push_back(make_report(now, face_id, client));
+  visit_faces(*faces_, clients_,
+              [&](FaceId face_id, Client& client) { reports.push_back(make_report(now, face_id, client)); });
   const std::vector<FaceGrant> grants =
       scheduler_->exchange_reports(now, faces_->get_options().worker_index, std::move(reports));
   for (auto grant = grants.begin(); auto& [face_id, client] : clients_)

@@ -51,7 +51,12 @@ void release_stripe_if_delivered(OpenInterest& open_interest, StripeIndex stripe
 AnswerQueue::AnswerQueue(FaceContext& context, const FaceInfo& info)
     : context_(&context), is_client_(info.remote_role == Role::kClient) {}
 
+AnswerQueue::~AnswerQueue() {
+  if (!interests_.empty()) --context_->requesting_face_count;
+}
+
 bool AnswerQueue::add_interest(RequestId request_id, const Interest& interest) {
+  if (interests_.empty()) ++context_->requesting_face_count;
   const auto first_seed =
       static_cast<CoefficientSeed>(kGenerationSize + context_->random.sample_below(kFirstSeedRange));
   return interests_
@@ -113,6 +118,7 @@ void AnswerQueue::remove_interest(OpenInterest& open_interest) {
   has_been_empty_ = has_been_empty_ || queued_count_ == 0;
   const RequestId request_id = open_interest.request_id;
   interests_.erase(request_id);
+  if (interests_.empty()) --context_->requesting_face_count;
 }
 
 SliceBatch AnswerQueue::take_slices(size_t max_count) {

@@ -32,6 +32,9 @@ struct OpenInterest {
 class AnswerQueue {
  public:
   AnswerQueue(FaceContext& context, const FaceInfo& info);
+  AnswerQueue(const AnswerQueue&) = delete;
+  AnswerQueue& operator=(const AnswerQueue&) = delete;
+  ~AnswerQueue();
 
   /// Returns false if `request_id` is in use.
   bool add_interest(RequestId request_id, const Interest& interest);

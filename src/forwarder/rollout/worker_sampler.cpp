@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kStarvationSampleInterval = 100ms;
 
-/// Each sample visits every face, so a worker with many takes fewer.
+/// Each sample can visit every requesting face, so a worker with many takes fewer.
 constexpr Duration kSampleIntervalPerFace = 50us;
 
 /// A launcher can complete a small fetch in each round trip.
@@ -13,22 +13,18 @@ constexpr int kMaxFetchReportsPerSecond = 50;
 
 }  // namespace
 
-WorkerSampler::WorkerSampler(FaceTable& faces, WorkerChannels& channels,
-                             AnswerCounter count_answered_interests)
-    : faces_(&faces), channels_(&channels), count_answered_interests_(std::move(count_answered_interests)) {
+WorkerSampler::WorkerSampler(FaceTable& faces, WorkerChannels& channels, FaceCounter count_starved_faces)
+    : faces_(&faces), channels_(&channels), count_starved_faces_(std::move(count_starved_faces)) {
   faces.add_listener(*this);
 }
 
 void WorkerSampler::poll(TimePoint now) {
   if (now < sample_time_) return;
-  const std::vector<FaceId> face_ids = faces_->list_faces();
-  sample_time_ = now + std::max(kStarvationSampleInterval, std::ssize(face_ids) * kSampleIntervalPerFace);
   StarvationSample sample;
-  for (const FaceId face_id : face_ids) {
-    if (faces_->get_open_interest_count(face_id) == 0) continue;
-    ++sample.face_count;
-    if (count_answered_interests_(face_id) == 0) ++sample.starved_face_count;
-  }
+  sample.face_count = faces_->get_requesting_face_count();
+  sample.starved_face_count = count_starved_faces_();
+  sample_time_ = now + std::max(kStarvationSampleInterval,
+                                static_cast<int64_t>(sample.face_count) * kSampleIntervalPerFace);
   if (sample.face_count > 0 && !channels_->is_forwarder_backlogged())
     channels_->send_to_forwarder(faces_->get_options().worker_index, sample);
 }

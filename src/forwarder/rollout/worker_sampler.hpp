@@ -11,11 +11,10 @@ namespace rankcast {
 
 class WorkerSampler final : private FaceListener {
  public:
-  using AnswerCounter = std::function<size_t(FaceId)>;
+  using FaceCounter = std::function<size_t()>;
 
-  /// Registers itself with `faces`. `count_answered_interests` returns the open Interests of a face that have
-  /// a source.
-  WorkerSampler(FaceTable& faces, WorkerChannels& channels, AnswerCounter count_answered_interests);
+  /// Registers itself with `faces`. `count_starved_faces` returns the faces all of whose open Interests wait.
+  WorkerSampler(FaceTable& faces, WorkerChannels& channels, FaceCounter count_starved_faces);
 
   /// It sets no deadline, because an idle worker has nothing to sample.
   void poll(TimePoint now);
@@ -27,7 +26,7 @@ class WorkerSampler final : private FaceListener {
 
   FaceTable* faces_;
   WorkerChannels* channels_;
-  AnswerCounter count_answered_interests_;
+  FaceCounter count_starved_faces_;
   std::unordered_map<FaceId, RateLimiter> limiters_;  ///< For each face that has sent a report.
   TimePoint sample_time_;
   uint64_t drop_count_ = 0;
