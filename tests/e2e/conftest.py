@@ -6,6 +6,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Network  # noqa: E402
+from harness.mirror import Mirror, create_certificate  # noqa: E402
 
 
 def pytest_configure(config):
@@ -49,3 +50,13 @@ def network(tmp_path):
     """Returns a Network with keys and without nodes. Everything that it starts ends with the test."""
     with Network(tmp_path) as empty_network:
         yield empty_network
+
+
+@pytest.fixture
+def mirror(network, monkeypatch):
+    """Returns an empty Mirror with its server, which the test's consoles trust and reach directly."""
+    certificate_path = create_certificate(network.directory)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
+    for name in "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "no_proxy", "NO_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    return Mirror(network, certificate_path).start_server()

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness import DIFF_COMMAND, Content, Keys, run_command, run_rankcast, wait_until
-from harness.mirror import Mirror, create_certificate
+from harness.mirror import Mirror
 from harness.ports import find_free_address
 from harness.restriction import Console, Restriction
 from harness.studio import Studio
@@ -17,15 +17,6 @@ from test_overflow import FULL_PORT_ARGUMENTS
 
 GENERATION_BYTES = 1 << 18
 OBJECT_BYTES = 64 * GENERATION_BYTES
-
-
-@pytest.fixture
-def mirror(network, monkeypatch):
-    certificate_path = create_certificate(network.directory)
-    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
-    for name in "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "no_proxy", "NO_PROXY":
-        monkeypatch.delenv(name, raising=False)
-    return Mirror(network, certificate_path).start_server()
 
 
 def copy_mirror(mirror, directives=""):
@@ -283,6 +274,17 @@ def test_budget_and_unknown_certificate_stop_a_mirror(network, mirror, monkeypat
     assert 500_000 < sum(int(line.split()[9]) for line in mirror.log_path.read_text().splitlines()) < 1e6
     monkeypatch.delenv("SSL_CERT_FILE")
     wait_for_problem(network, content.name, mirror, "certificate")
+
+
+def test_proxy_variables_apply(network, mirror, monkeypatch):
+    network.start_origins()
+    content = network.publish_content(1000)
+    mirror.run_sync()
+    proxy_address = find_free_address()
+    monkeypatch.setenv("https_proxy", f"http://{proxy_address}")
+    wait_for_problem(network, content.name, mirror, f"port {proxy_address.partition(':')[2]}")
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    network.fetch_content(content, [mirror])
 
 
 def test_sync_refuses_foreign_directories_and_keys(network, mirror):

@@ -62,7 +62,7 @@ def build_example(prefix, example, program, library, directory):
     return [directory / name for name in (program, f"{program}_c", "pkg_config")]
 
 
-def test_installed_product_publishes_and_fetches(network, prefix):
+def test_installed_product_publishes_and_fetches(network, prefix, mirror):
     origins = [start_unit(network, prefix, "origin", f'store = "store{index}"\norigin-count = 2')
                for index in range(2)]
     router = start_unit(network, prefix, "router", f"peer = {origins}")
@@ -76,7 +76,10 @@ def test_installed_product_publishes_and_fetches(network, prefix):
     launchers = build_example(prefix, "launcher", "launcher", "rankcast", network.make_path("launcher"))
     launchers.append(launchers[0].with_name("launcher_static"))
     assert "rankcast" not in run_command("readelf", "--dynamic", launchers[-1]).stdout
-    commands += [[launcher, content.name, output_path, keys.public_key, router] for launcher in launchers]
+    run_command(prefix / "bin/rankcast", "mirror", mirror.directory, "--origin", origins[0], "--origin",
+                origins[1], "--trust", keys.public_key, "--network-key", keys.network_key)
+    commands += [[launcher, content.name, output_path, keys.public_key, path] for launcher in launchers
+                 for path in (router, mirror.address)]
     for command in commands:
         run_command(*command, cwd=network.directory)
         assert output_path.read_bytes() == content.path.read_bytes()

@@ -121,6 +121,15 @@ def test_fetch_falls_back_to_tcp(target, network, router, tmp_path):
     assert report["paths"][0]["transport"] == "tcp"
 
 
+@restrict_targets("windows-x86_64")
+def test_fetch_uses_a_mirror(target, network, mirror, tmp_path):
+    network.start_origins()
+    content = network.publish_content(3_000_000)
+    mirror.run_sync()
+    assert target.run_fetch(network, content, [mirror], tmp_path / "output")["mirror_bytes"] == 3_000_000
+    assert (tmp_path / "output").read_bytes() == content.path.read_bytes()
+
+
 def test_fetch_locks_its_output_and_resumes_after_a_kill(target, network, router, tmp_path):
     content, output_path = network.publish_content(12_000_000), tmp_path / "output"
     relay = network.start_relay(router, byte_limit=8_000_000)
