@@ -15,7 +15,9 @@ write_basic_package_version_file(rankcast-config-version.cmake COMPATIBILITY Sam
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rankcast-config-version.cmake DESTINATION ${cmake_directory})
 
 if(WIN32)
-  install(PROGRAMS ${RANKCAST_CURL_INCLUDE_DIRECTORY}/../bin/libcurl.dll TYPE BIN)
+  configure_file(${RANKCAST_CURL_INCLUDE_DIRECTORY}/../bin/libcurl.dll ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/libcurl.dll
+                 COPYONLY)
+  install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/libcurl.dll TYPE BIN)
   return()
 endif()
 

@@ -387,12 +387,16 @@ TimePoint FetchJob::poll_name_requests(TimePoint now) {
   return lookup_->is_running() ? deadline : std::min(deadline, resolver_->poll(now));
 }
 
+bool FetchJob::is_waiting_at_router() const {
+  return requested_count_ == 0 && resolver_->is_waiting() && resolver_->has_current_path();
+}
+
 TimePoint FetchJob::poll_requests(TimePoint now) {
   const bool needs_record = !manifest_ || phase_ == Phase::kConfirming || phase_ == Phase::kWaiting;
   const bool needs_routers =
       requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path();
-  const TimePoint mirror_deadline =
-      mirrors_.poll(now, {needs_routers, requested_count_ + announced_count_.value_or(0)});
+  const TimePoint mirror_deadline = mirrors_.poll(
+      now, {needs_routers, requested_count_ + announced_count_.value_or(0), is_waiting_at_router()});
   if (const Error* refusal = mirrors_.find_refusal(); refusal != nullptr && !manifest_)
     result_ = tl::unexpected(*refusal);
   const bool can_resolution_change = !resolver_->is_idle(now);
@@ -419,8 +423,7 @@ void FetchJob::update_idle_state(TimePoint now, bool expects_only_record) {
 
 TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (std::exchange(was_paused_, paths_->is_paused()) && !was_paused_) repeat_name_requests();
-  const bool expects_only_record =
-      requested_count_ == 0 && resolver_->is_waiting() && resolver_->has_current_path();
+  const bool expects_only_record = is_waiting_at_router();
   update_idle_state(now, expects_only_record);
   // An alternate router or a backup path may refute a denial or an untrusted manifest.
   if (!manifest_ && resolver_->get_timeout_error_code() != ErrorCode::kUnavailable &&

@@ -79,6 +79,7 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
   void handle_record(TimePoint now, Result<std::shared_ptr<const Manifest>> manifest);
   /// Keeps the timeout and the failover from running while the fetch expects no Data.
   void update_idle_state(TimePoint now, bool expects_only_record);
+  [[nodiscard]] bool is_waiting_at_router() const;
   TimePoint poll_transfer(TimePoint now);
   TimePoint poll_name_requests(TimePoint now);
   TimePoint poll_requests(TimePoint now);

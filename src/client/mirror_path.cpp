@@ -99,8 +99,8 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
   if (request == requests_.end() || !has_answered_ || now < range_retry_.next_time) return 0;
   // A failing mirror keeps few generations from the routers and the other mirrors.
   if (range_retry_.failure_count > 0 && has_requests()) return 0;
-  max_count =
-      static_cast<GenerationIndex>(std::min<uint64_t>({max_count, request->max_count, check_budget()}));
+  max_count = source_->ignores_ranges() ? UINT16_MAX : std::min(max_count, request->max_count);
+  max_count = static_cast<GenerationIndex>(std::min<uint64_t>(max_count, check_budget()));
   if (max_count == 0) return 0;
   const std::optional<ContentRange> taken =
       consumer_->take_range(selection, [&](const Manifest& content, GenerationIndex begin) {

@@ -62,7 +62,7 @@ TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
     poll_time_.reset();
     return kNoDeadline;
   }
-  update_router_state(now, demand.needs_routers);
+  update_router_state(now, demand);
   for (MirrorPath& mirror : mirrors_) {
     const bool is_usable = mirror.update_state(now);
     if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now, query_);
@@ -76,7 +76,7 @@ TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
   return now < pacing_time_ ? std::min(pacing_time_, now + kPathUpdateInterval) : now + kPathUpdateInterval;
 }
 
-void MirrorSet::update_router_state(TimePoint now, bool needs_routers) {
+void MirrorSet::update_router_state(TimePoint now, const MirrorDemand& demand) {
   if (!listening_start_time_) listening_start_time_ = now;
   const std::optional<TimePoint> previous_time = std::exchange(poll_time_, now);
   if (is_waiting_for_turn_) total_wait_ += now - previous_time.value_or(now);
@@ -84,7 +84,7 @@ void MirrorSet::update_router_state(TimePoint now, bool needs_routers) {
   const TimePoint progress_time = consumer_->get_last_progress_time();
   // Only the routers end a replacement, so that each step of an update does not wait for them again.
   if (std::exchange(router_progress_time_, progress_time) != progress_time || is_waiting_for_turn_ ||
-      !previous_time || (!needs_routers && !replaces_routers_))
+      demand.is_waiting_at_router || !previous_time || (!demand.needs_routers && !replaces_routers_))
     stall_start_time_ = now;
   const Duration timeout = resolver_->has_responsive_path() ? kRespondingRouterTimeout : kSilentRouterTimeout;
   const bool is_stalled =

@@ -7,8 +7,9 @@
 namespace rankcast {
 
 struct MirrorDemand {
-  bool needs_routers = false;  ///< The fetch expects a record or Data.
-  size_t remaining_count = 0;  ///< The generations that it is known to lack.
+  bool needs_routers = false;         ///< The fetch expects a record or Data.
+  size_t remaining_count = 0;         ///< The generations that it is known to lack.
+  bool is_waiting_at_router = false;  ///< For a release or a channel, at a router that reaches the origins.
 };
 
 class MirrorSet {
@@ -46,7 +47,7 @@ class MirrorSet {
 
  private:
   void add_new_mirrors();
-  void update_router_state(TimePoint now, bool needs_routers);
+  void update_router_state(TimePoint now, const MirrorDemand& demand);
   void update_resolver(TimePoint now);
 
   /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.

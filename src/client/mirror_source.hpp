@@ -56,6 +56,9 @@ class MirrorSource {
   [[nodiscard]] virtual GenerationIndex get_range_end(const Manifest& content,
                                                       GenerationIndex begin) const = 0;
 
+  /// Returns whether each request has to download from the start of its longest range.
+  [[nodiscard]] virtual bool ignores_ranges() const { return false; }
+
   /// Delivers verified generations in ascending order, all of them unless `handle_end` gets an error.
   virtual MirrorRequest request_range(size_t connection_index, const MirrorRangeQuery& query,
                                       GenerationHandler handle_generation, EndHandler handle_end) = 0;

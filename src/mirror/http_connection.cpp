@@ -24,6 +24,9 @@ constexpr CurlInteger kStatusOk = 200;
 constexpr CurlInteger kStatusPartialContent = 206;
 constexpr CurlInteger kStatusForbidden = 403;  // An object store sends it for a missing file.
 constexpr CurlInteger kStatusNotFound = 404;
+constexpr CurlInteger kStatusRangeNotSatisfiable = 416;
+
+Result<> make_truncation_error() { return make_error(ErrorCode::kUntrusted, "the file is truncated"); }
 
 /// Passes the requested part of a body to its handler.
 struct ResponseReader {
@@ -43,6 +46,7 @@ struct ResponseReader {
   [[nodiscard]] Result<> check_status() const {
     const CurlInteger status = get_status();
     if (status == kStatusOk || status == kStatusPartialContent) return {};
+    if (status == kStatusRangeNotSatisfiable) return make_truncation_error();
     return make_error(status == kStatusNotFound || status == kStatusForbidden ? ErrorCode::kNotFound
                                                                               : ErrorCode::kUnavailable,
                       "HTTP status {}", status);
@@ -57,6 +61,7 @@ struct ResponseReader {
       }
       // A server may ignore the range. The hashes detect one that sends another range.
       offset = get_status() == kStatusPartialContent ? request->start_offset : 0;
+      if (offset != request->start_offset) traffic->has_ignored_range = true;
     }
     const size_t begin = std::clamp(request->start_offset, *offset, *offset + bytes.size()) - *offset;
     const size_t end = std::min(request->end_offset - *offset, bytes.size());
@@ -156,8 +161,7 @@ Result<> HttpConnection::run_request(const HttpRequest& request, const std::atom
     return make_error(ErrorCode::kUnavailable, "{}",
                       error_text[0] != '\0' ? error_text.data() : curl.easy_strerror(*code));
   RANKCAST_RETURN_IF_ERROR(reader.check_status());
-  if (request.is_range && reader.offset != request.end_offset)
-    return make_error(ErrorCode::kUntrusted, "the file is truncated");
+  if (request.is_range && reader.offset != request.end_offset) return make_truncation_error();
   return {};
 }
 

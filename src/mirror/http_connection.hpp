@@ -29,10 +29,11 @@ struct HttpRequest {
   std::function<Result<>(ByteSpan)> handle_bytes;
 };
 
-/// Of headers and bodies. Any thread may read it.
+/// Any thread may read it. The bytes are those of headers and bodies.
 struct HttpTraffic {
   std::atomic<uint64_t> received_bytes = 0;
   std::atomic<uint64_t> sent_bytes = 0;
+  std::atomic<bool> has_ignored_range = false;
 };
 
 class HttpConnection {

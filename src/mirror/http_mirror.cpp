@@ -140,6 +140,7 @@ class HttpMirror final : public MirrorSource {
         [result, handle_end = std::move(handle_end)](TimePoint now) { handle_end(now, *result); });
   }
 
+  [[nodiscard]] bool ignores_ranges() const override { return traffic_.has_ignored_range; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return traffic_.received_bytes; }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return traffic_.sent_bytes; }
 

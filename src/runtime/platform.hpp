@@ -78,7 +78,7 @@ class Platform {
   /// Returns the address to which a socket must be bound to use the routes of the interface, if any.
   virtual std::optional<IpAddress> find_source_address(const std::string& /*interface_name*/) { return {}; }
 
-  /// Returns the address of a function of libcurl 7.85 or later. Without it, a fetch cannot use HTTP.
+  /// Returns the address of a function of libcurl 7.87 or later. Without it, a fetch cannot use HTTP.
   virtual Result<void*> load_curl_function(const char* /*name*/) {
     return make_error(ErrorCode::kUnavailable, "this platform does not have it");
   }

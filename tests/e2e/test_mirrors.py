@@ -251,7 +251,7 @@ def test_fetch_moves_from_a_failed_router_to_the_mirror_and_back(network, mirror
     os.truncate(last_object, 5_000_000)
     router.kill()
     fetch = network.start_fetch(content, [router, mirror])
-    wait_until(lambda: "/0)" in fetch.read_stderr(), "the mirror to fail")
+    wait_until(lambda: "truncated" in fetch.read_stderr(), "the mirror to fail")
     router.restart()
     assert fetch.wait_for_success()["mirror_bytes"] == 5_000_000 // GENERATION_BYTES * GENERATION_BYTES
 
