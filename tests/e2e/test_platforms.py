@@ -126,7 +126,8 @@ def test_fetch_uses_a_mirror(target, network, mirror, tmp_path):
     network.start_origins()
     content = network.publish_content(3_000_000)
     mirror.run_sync()
-    assert target.run_fetch(network, content, [mirror], tmp_path / "output")["mirror_bytes"] == 3_000_000
+    url = mirror.address.replace("127.0.0.1", "localhost")  # With SSL_CERT_FILE, libcurl matches only names.
+    assert target.run_fetch(network, content, [url], tmp_path / "output")["mirror_bytes"] == 3_000_000
     assert (tmp_path / "output").read_bytes() == content.path.read_bytes()
 
 

@@ -6,11 +6,11 @@ from .ports import find_free_address
 from .processes import run_command, run_rankcast, wait_until
 
 
-def create_certificate(directory, host="127.0.0.1"):
+def create_certificate(directory):
     """Returns the path of a self-signed certificate. Its key has the suffix .key."""
     path = directory / "mirror.crt"
     run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                "-subj", f"/CN={host}", "-addext", f"subjectAltName=IP:{host}", "-out", path,
+                "-subj", "/CN=mirror", "-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost", "-out", path,
                 "-keyout", path.with_suffix(".key"))
     return path
 
