@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -114,6 +115,10 @@ RouterOptions make_router_options(const DaemonContext& context) {
   options.faces = context.faces;
   options.faces.member_id = derive_member_id(context.listen_address);
   options.discovery.get_thread_cpu_time = get_thread_cpu_time;
+  if (const double quota = read_cpu_quota(); std::isfinite(quota))
+    options.discovery.get_quota_time = [quota] {
+      return from_seconds(to_seconds(get_process_cpu_time()) / quota);
+    };
   options.wake_worker = context.wake_worker;
   options.run_in_background = [&loop = context.loop,
                                &executor = context.executor](std::function<void()> task) {

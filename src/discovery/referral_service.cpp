@@ -1,5 +1,6 @@
 #include "discovery/referral_service.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "discovery/discovery_messages.hpp"
@@ -13,6 +14,9 @@ constexpr size_t kRemoteRouterCount = 2;
 /// Keeps a redirect below twice the size of its Hello.
 constexpr size_t kRedirectRouterCount = 2;
 constexpr Duration kLoadSampleInterval = 250ms;
+
+/// A sample covers two or three periods of a quota, so single samples vary by 20%.
+constexpr double kQuotaSampleWeight = 0.25;
 
 }  // namespace
 
@@ -73,9 +77,14 @@ WorkerLoad ReferralService::measure_load(TimePoint now) {
   const auto& get_cpu_time = router_->options.get_thread_cpu_time;
   const Duration cpu_time = get_cpu_time ? get_cpu_time() : Duration{};
   const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
-  // A thread that a CPU quota stops is the limit at a fraction of a core.
-  return {std::max(to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
-                   faces_->get_irreducible_load()),
+  if (const auto& get_quota_time = router_->options.get_quota_time) {
+    const Duration quota_time = get_quota_time();
+    const double fraction = to_seconds(quota_time - std::exchange(quota_time_, quota_time)) / interval_s;
+    quota_fraction_ = std::lerp(quota_fraction_, fraction, kQuotaSampleWeight);
+  }
+  // A thread that another process keeps from running is the limit at a fraction of a core.
+  return {std::max({to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
+                    faces_->get_irreducible_load(), std::min(quota_fraction_, 1.0)}),
           8 * static_cast<double>(egress_bytes) / interval_s};
 }
 

@@ -37,6 +37,8 @@ class ReferralService final : private FaceListener {
   TimePoint sample_time_;
   TimePoint next_sample_time_ = TimePoint::min();
   Duration cpu_time_{};
+  Duration quota_time_{};
+  double quota_fraction_ = 0;
   bool was_draining_ = false;
 };
 

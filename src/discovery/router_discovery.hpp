@@ -15,6 +15,9 @@ struct DiscoveryOptions {
   /// Returns the CPU time of the calling thread. Without it, only the egress limit makes the router busy.
   std::function<Duration()> get_thread_cpu_time;
 
+  /// Returns the CPU time of the process, divided by the CPUs of its quota. It is unset without a quota.
+  std::function<Duration()> get_quota_time;
+
   std::optional<double> overflow_limit_bps;     ///< Caps the IP traffic to remote clients.
   std::optional<SocketAddress> second_address;  ///< A public address of the other IP version.
 

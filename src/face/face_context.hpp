@@ -34,8 +34,6 @@ struct FaceContext {
     notify_listeners(&FaceListener::handle_face_liveness, now, face_id, state);
   }
 
-  size_t requesting_face_count = 0;  ///< Those on which the neighbor has an open Interest.
-
   void count_sent_packets(FaceInfo& info, size_t size_bytes, size_t count) {
     info.bytes_sent += size_bytes * count;
     info.packets_sent += count;
@@ -100,8 +98,9 @@ struct FaceContext {
   SliceHandler* slice_handler = nullptr;
   Redirector redirector;
   ClientFilter client_filter;
-  size_t send_queue_count = 0;     ///< Sessions that have used SendQueues.
-  uint64_t face_change_count = 0;  ///< See FaceTable::get_change_count().
+  size_t send_queue_count = 0;       ///< Sessions that have used SendQueues.
+  uint64_t face_change_count = 0;    ///< See FaceTable::get_change_count().
+  size_t requesting_face_count = 0;  ///< See FaceTable::get_requesting_face_count().
   bool has_notified_listeners = false;
   Bytes packet_buffer;  ///< Reused for each Control packet.
 };

@@ -4,21 +4,23 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <thread>
 
 namespace rankcast {
 namespace {
 
-/// Returns SIZE_MAX without a quota, for which version 2 has "max" and version 1 has -1.
-size_t read_quota_cpu_count(const std::filesystem::path& directory) {
+/// Returns infinity without a quota, for which version 2 has "max" and version 1 has -1.
+double read_group_quota(const std::filesystem::path& directory) {
   int64_t quota_us = 0;
   int64_t period_us = 0;
   if (!(std::ifstream(directory / "cpu.max") >> quota_us >> period_us)) {
     std::ifstream(directory / "cpu.cfs_quota_us") >> quota_us;
     std::ifstream(directory / "cpu.cfs_period_us") >> period_us;
   }
-  return quota_us > 0 && period_us > 0 ? 1 + ((quota_us - 1) / period_us) : SIZE_MAX;
+  return quota_us > 0 && period_us > 0 ? static_cast<double>(quota_us) / static_cast<double>(period_us)
+                                       : INFINITY;
 }
 
 }  // namespace
@@ -41,14 +43,20 @@ std::vector<std::filesystem::path> list_cgroup_directories(std::string_view cont
   return directories;
 }
 
+double read_cpu_quota(const std::filesystem::path& root_directory) {
+  double quota = INFINITY;
+  for (const std::filesystem::path& directory : list_cgroup_directories("cpu", root_directory))
+    quota = std::min(quota, read_group_quota(directory));
+  return quota;
+}
+
 size_t count_usable_cpus(const std::filesystem::path& root_directory) {
   // The call fails on a machine with more CPUs than the set holds.
   cpu_set_t cpus{};
-  size_t count = ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? static_cast<size_t>(CPU_COUNT(&cpus))
-                                                                 : std::thread::hardware_concurrency();
-  for (const std::filesystem::path& directory : list_cgroup_directories("cpu", root_directory))
-    count = std::min(count, read_quota_cpu_count(directory));
-  return std::max<size_t>(count, 1);
+  const size_t count = ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? static_cast<size_t>(CPU_COUNT(&cpus))
+                                                                       : std::thread::hardware_concurrency();
+  return static_cast<size_t>(
+      std::max(1.0, std::min(static_cast<double>(count), std::ceil(read_cpu_quota(root_directory)))));
 }
 
 }  // namespace rankcast

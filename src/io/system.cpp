@@ -10,12 +10,18 @@
 #include "io/file_descriptor.hpp"
 
 namespace rankcast {
+namespace {
 
-Duration get_thread_cpu_time() {
+Duration read_clock(clockid_t clock_id) {
   timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  ::clock_gettime(clock_id, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+}  // namespace
+
+Duration get_thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+Duration get_process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 size_t reserve_descriptors(size_t count) {
   rlimit limit{};

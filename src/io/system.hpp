@@ -10,6 +10,7 @@ namespace rankcast {
 
 /// Returns the user and system CPU time of the calling thread.
 Duration get_thread_cpu_time();
+Duration get_process_cpu_time();
 
 /// Raises the descriptor limit to its maximum, and returns how many of `count` descriptors it allows. Call it
 /// before any thread starts: growing a shared descriptor table blocks the caller for an RCU grace period.

@@ -117,6 +117,16 @@ TEST_F(RolloutTest, NamesTheLimitOfEachRouter) {
   }
 }
 
+TEST_F(RolloutTest, RouterThatUsesItsCpuQuotaNamesTheCpuAsItsLimit) {
+  RouterOptions options;
+  options.discovery.get_thread_cpu_time = [this] { return network.get_elapsed_time() / 4; };
+  options.discovery.get_quota_time = [this] { return network.get_elapsed_time(); };
+  const TestRouter& router = add_router({{add_origin(80)}}, options);
+  add_client({{router.host, make_symmetric_link(12, 20ms)}});
+  network.run_for(4s);
+  EXPECT_EQ(to_string(get_status(router).limit), to_string(RouterLimit::kCpu));
+}
+
 TEST_F(RolloutTest, ListsPausedAndCrashedRoutersUntilTheyReturn) {
   const testbed::HostId origin = add_origin(1);
   const TestRouter& parent = add_router({{origin}});
