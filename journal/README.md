@@ -55,6 +55,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Who gets a face when the table is full](face-admission.md)
 - [Dead source ports and lost segmented messages](defective-paths.md)
 - [TCP where UDP is blocked](tcp-transport.md)
+- [Passing HTTP proxies](http-proxies.md)
 - [The codec](codec.md)
 - [Source segments first](slice-coding.md)
 - [Locating wrong slices](error-location.md)

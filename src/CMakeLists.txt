@@ -1,7 +1,7 @@
 # The client library consists of these directories, src/library and a platform.
 set(RANKCAST_CLIENT_DIRECTORIES
-    base client coding config congestion consumer content discovery entitlement face identity mirror names ordering rollout routing runtime tree
-    update wire)
+    base client coding config congestion consumer content discovery entitlement face identity mirror names ordering proxy rollout routing
+    runtime tree update wire)
 
 if(RANKCAST_BUILDS_SERVERS)
   rankcast_add_subdirectories(windows)

@@ -13,6 +13,7 @@
 #include "io/system.hpp"
 #include "library/router_cache.hpp"
 #include "origin_client/listing_node.hpp"
+#include "proxy/proxy_client.hpp"
 
 namespace rankcast {
 namespace {
@@ -22,13 +23,19 @@ struct CatalogArguments {
   std::string file_path;
   std::vector<std::string> addresses;
   std::vector<std::string> trust_specifications;
+  std::string proxy;
   TokenPaths token_paths;
   Duration timeout = 60s;
   bool prints_json = false;
 };
 
+std::shared_ptr<ProxyClient> make_proxy_client(const CatalogArguments& arguments) {
+  return std::make_shared<ProxyClient>(get_or_throw(load_proxy_settings(arguments.proxy)));
+}
+
 /// Adds the routers that fetches through the same addresses have remembered.
-std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& arguments) {
+std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& arguments,
+                                                    const ProxySettings& proxy_settings) {
   std::vector<std::string> addresses = arguments.addresses;
   for (const std::string& address : arguments.addresses) {
     const client::Path path{.routers = {address}, .router_cache_path = get_default_router_cache_path()};
@@ -36,7 +43,17 @@ std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& argu
       if (std::ranges::count(addresses, router.to_string()) == 0) addresses.push_back(router.to_string());
     }
   }
-  return resolve_endpoints(addresses, 1, arguments.timeout);
+  std::vector<OriginEndpoint> endpoints;
+  std::erase_if(addresses, [&](const std::string& address) {
+    const HostAndPort router = get_or_throw(parse_host_and_port(address));
+    if (!proxy_settings.is_used_for(router.host) || resolve_addresses(address)) return false;
+    endpoints.push_back({make_placeholder_address(router), address});
+    return true;
+  });
+  if (!addresses.empty())
+    std::ranges::copy(resolve_endpoints(addresses, endpoints.empty() ? 1 : 0, arguments.timeout),
+                      std::back_inserter(endpoints));
+  return endpoints;
 }
 
 std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const ListingQuery& query) {
@@ -44,11 +61,15 @@ std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const 
       .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
   options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
   options.credentials = load_credentials(arguments.token_paths);
-  options.endpoints = resolve_query_endpoints(arguments);
+  const auto proxy = make_proxy_client(arguments);
+  options.endpoints = resolve_query_endpoints(arguments, proxy->get_settings());
   ListingNode node(options);
   run_node_with_progress(
       node, [&] { return node.get_result().has_value(); },
-      [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); }, options.endpoints);
+      [&] { return fmt::to_string(fmt::join(node.describe_paths(), "; ")); }, options.endpoints, proxy);
+  if (!*node.get_result() && node.get_result()->error().code == ErrorCode::kUnavailable &&
+      !proxy->describe_error(0).empty())
+    spdlog::warn("{}", proxy->describe_error(0));
   if (*node.get_result() && !node.is_confirmed_by_origins())
     spdlog::warn("too few origins have confirmed the answer, so it may be outdated");
   return get_or_throw(*node.get_result());
@@ -163,11 +184,13 @@ Verification verify_version(const CatalogArguments& arguments, File& file, const
     throw CommandError(
         {ErrorCode::kUntrusted, fmt::format("{} is {}", manifest.name, describe_embargo(*manifest.embargo))});
   const auto make_fetcher = [&] {
-    return OutputFetcher{.endpoints = resolve_query_endpoints(arguments),
+    const auto proxy = make_proxy_client(arguments);
+    return OutputFetcher{.endpoints = resolve_query_endpoints(arguments, proxy->get_settings()),
                          .trust_store = std::make_shared<TrustStore>(
                              get_or_throw(load_trust_store(arguments.trust_specifications))),
                          .timeout = arguments.timeout,
-                         .credentials = load_credentials(arguments.token_paths)};
+                         .credentials = load_credentials(arguments.token_paths),
+                         .proxy = proxy};
   };
   return manifest.format == ContentFormat::kTree
              ? verify_tree(make_fetcher(), manifest,
@@ -209,6 +232,7 @@ void add_query_options(CLI::App& command, CatalogArguments& arguments) {
       ->required();
   add_trust_option(command, arguments.trust_specifications);
   add_token_options(command, arguments.token_paths);
+  add_proxy_option(command, arguments.proxy);
   add_seconds_option(command, "--timeout", arguments.timeout, "Longest time to wait for the answer");
   command.add_flag("--json", arguments.prints_json, "Print the result as one JSON object");
 }

@@ -102,12 +102,18 @@ void warn_about_displaced_paths(std::span<const std::string> paths) {
       paths.size() == 1 ? "" : " and so on");
 }
 
+void add_proxy_option(CLI::App& command, std::string& proxy) {
+  command.add_option("--proxy", proxy, "The HTTP proxy of TCP connections, or none (default: $https_proxy)")
+      ->type_name("URL");
+}
+
 void add_client_options(CLI::App& command, ClientArguments& arguments) {
   add_repeated_option(command, "--via", arguments.paths, "PATH",
                       "A router to fetch through; repeat for each link")
       ->required();
   add_trust_option(command, arguments.trusted_key_files);
   add_token_options(command, arguments.token_paths);
+  add_proxy_option(command, arguments.proxy);
   add_seconds_option(command, "--timeout", arguments.timeout, "The longest time without progress");
   add_seconds_option(command, "--deadline", arguments.deadline, "The longest total time");
   command
@@ -132,7 +138,8 @@ client::Options make_client_options(const ClientArguments& arguments) try {
   client::Options options{.name = arguments.name,
                           .trusted_key_files = arguments.trusted_key_files,
                           .timeout = arguments.timeout,
-                          .state_directory = arguments.state_directory};
+                          .state_directory = arguments.state_directory,
+                          .proxy = arguments.proxy};
   for (const std::string& path : arguments.paths) options.paths.push_back(client::parse_path(path));
   for (client::Path& path : options.paths) {
     if (path.router_cache_path.empty()) path.router_cache_path = get_default_router_cache_path();

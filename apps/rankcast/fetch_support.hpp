@@ -13,10 +13,13 @@ struct ClientArguments {
   Duration timeout = 60s;
   Duration deadline{};
   std::string state_directory;
+  std::string proxy;
   TokenPaths token_paths;
   bool is_json = false;
   bool is_quiet = false;
 };
+
+void add_proxy_option(CLI::App& command, std::string& proxy);
 
 /// Adds every option but the name.
 void add_client_options(CLI::App& command, ClientArguments& arguments);

@@ -73,8 +73,10 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
 
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
                             const std::function<std::string()>& describe_wait,
-                            std::span<const OriginEndpoint> tcp_endpoints) {
+                            std::span<const OriginEndpoint> tcp_endpoints,
+                            std::shared_ptr<ConnectionProxy> proxy) {
   EventLoop loop;
+  loop.set_proxy(std::move(proxy));
   add_default_socket(loop);
   for (const OriginEndpoint& endpoint : tcp_endpoints)
     loop.get_tcp_connections().set_server_name(endpoint.address, endpoint.label);

@@ -7,6 +7,7 @@
 #include "base/timestamp.hpp"
 #include "io/system.hpp"
 #include "origin_client/store_request_node.hpp"
+#include "runtime/connection_proxy.hpp"
 #include "studio_operations/publisher_context.hpp"
 #include "tree/tree_index.hpp"
 
@@ -50,7 +51,8 @@ std::vector<OriginEndpoint> resolve_endpoints(const std::vector<std::string>& ad
 /// Drives `node` until `is_finished` returns true. Meanwhile, the progress shows the text of `describe_wait`.
 void run_node_with_progress(Node& node, const std::function<bool()>& is_finished,
                             const std::function<std::string()>& describe_wait,
-                            std::span<const OriginEndpoint> tcp_endpoints = {});
+                            std::span<const OriginEndpoint> tcp_endpoints = {},
+                            std::shared_ptr<ConnectionProxy> proxy = nullptr);
 
 /// Drives `node` until it has a result.
 void run_store_request(StoreRequestNode& node);

@@ -348,11 +348,15 @@ struct Options {
 
   /// A result of generate_console_key(), with which a token serves several fetches. The default is a new key.
   std::string console_key;
+
+  /// The HTTP proxy of TCP connections to routers and mirrors: http://[USER:PASSWORD@]HOST:PORT, or "none".
+  /// The default is the environment variable https_proxy or all_proxy. no_proxy applies to both.
+  std::string proxy;
 };
 
 class __attribute__((visibility("hidden"))) ConnectionPool;
 
-/// Keeps the connection of a successful fetch open for 30 s. A later fetch with equal Options::paths
+/// Keeps the connection of a successful fetch open for 30 s. A later fetch with equal paths and proxy
 /// continues on it, without a DNS lookup, a handshake or a slow start. It is thread-safe, its copies share
 /// their connections, and it may be destroyed before its fetches.
 class Client {

@@ -168,6 +168,8 @@ typedef struct rankcast_options {
    * the cause of its failure there. It runs on a thread of its own, and may block. */
   bool (*get_token)(void* user_data, const char* console_public_key, char* token);
   const char* console_key; /* From rankcast_generate_console_key(). Default: a new key. */
+
+  const char* proxy; /* http://[USER:PASSWORD@]HOST:PORT, or "none". Default: https_proxy or all_proxy. */
 } rankcast_options;
 
 #define RANKCAST_OPTIONS_INITIALIZER {.struct_size = sizeof(rankcast_options)}

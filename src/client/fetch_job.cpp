@@ -111,6 +111,15 @@ void FetchJob::repeat_name_requests() {
 }
 
 std::string FetchJob::describe_path_error(PathIndex index) const {
+  const std::string message = describe_source_error(index);
+  const auto& describe_proxy_error = paths_->get_options(index).describe_proxy_error;
+  const bool is_router_unreached =
+      !message.empty() && paths_->get_statistics(index).state != PathState::kActive;
+  const std::string proxy_message = is_router_unreached && describe_proxy_error ? describe_proxy_error() : "";
+  return proxy_message.empty() ? message : fmt::format("{}; {}", message, proxy_message);
+}
+
+std::string FetchJob::describe_source_error(PathIndex index) const {
   const PathState state = paths_->get_statistics(index).state;
   if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
   if (const MirrorPath* mirror = mirrors_.find_mirror(index))

@@ -39,6 +39,7 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;
 
  private:
+  [[nodiscard]] std::string describe_source_error(PathIndex index) const;
   enum class Phase : uint8_t {
     kTransferring,  ///< Includes the first resolution of the name.
     kConfirming,    ///< The output is verified or has failed, but a path can still show a newer record.

@@ -1,6 +1,7 @@
 // The configuration and the observable state of one path of a fetch.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,6 +29,9 @@ struct PathOptions {
   std::optional<uint64_t> budget_bytes;
   bool is_pinned = false;                ///< The path ignores referrals to other routers.
   std::shared_ptr<MirrorSource> mirror;  ///< If set, the path has no routers.
+
+  /// May be empty. Returns why a proxy does not carry the path's TCP connections, or an empty string.
+  std::function<std::string()> describe_proxy_error;
 };
 
 enum class PathState : uint8_t {

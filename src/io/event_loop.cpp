@@ -387,6 +387,10 @@ Result<uint16_t> EventLoop::open_socket(const LocalLink& link, std::optional<uin
   return *replaced_index;
 }
 
+void EventLoop::set_proxy(std::shared_ptr<ConnectionProxy> proxy) {
+  get_tcp_connections().set_proxy(std::move(proxy));
+}
+
 void EventLoop::set_server_name(const SocketAddress& remote, std::string_view host_and_port) {
   get_tcp_connections().set_server_name(remote, host_and_port);
 }

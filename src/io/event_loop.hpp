@@ -43,6 +43,7 @@ class EventLoop final : public NodeLoop {
 
   Result<uint16_t> open_socket(const LocalLink& link, std::optional<uint16_t> replaced_index) override;
   void set_server_name(const SocketAddress& remote, std::string_view host_and_port) override;
+  void set_proxy(std::shared_ptr<ConnectionProxy> proxy) override;
 
   /// An outgoing connection has the source address and interface of the socket with its index.
   [[nodiscard]] TcpConnections& get_tcp_connections();

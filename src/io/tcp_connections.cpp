@@ -86,7 +86,7 @@ std::unique_ptr<StreamSocket> TcpConnections::connect_socket(const LocalLink& li
 
 void TcpConnections::send_syn_probe(const NetworkPath& path) {
   const std::optional<LocalLink>& link = get_local_link(path.socket_index);
-  if (!link) return;
+  if (!link || is_proxied(path.remote)) return;
   uint16_t& port = syn_probe_ports_[syn_probe_count_++ % syn_probe_ports_.size()];
   const FileDescriptor socket = connect_tcp_socket(*link, path.remote, SegmentSize::kDefault, port);
   // Another socket may have taken the port.

@@ -162,6 +162,7 @@ Options convert_options(const rankcast_options* given_options) {
     };
   }
   converted.console_key = convert_optional_text(options.console_key);
+  converted.proxy = convert_optional_text(options.proxy);
   if (options.get_token != nullptr) {
     converted.get_token = [options](const std::string& console_public_key) {
       std::array<char, RANKCAST_TOKEN_SIZE + 1> text{};

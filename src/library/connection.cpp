@@ -10,7 +10,11 @@ constexpr Duration kWaitingProgressInterval = 1s;
 
 }  // namespace
 
-Connection::Connection(std::vector<Path> paths) : paths_(std::move(paths)) {
+Connection::Connection(std::vector<Path> paths, std::string proxy_option)
+    : paths_(std::move(paths)),
+      proxy_option_(std::move(proxy_option)),
+      proxy_(std::make_shared<ProxyClient>(unwrap_result(load_proxy_settings(proxy_option_)))) {
+  loop_->set_proxy(proxy_);
   loop_->add_recurring_task(kProgressInterval, [this](TimePoint now) {
     detect_system_sleep(now);
     if (report_progress_) report_progress_();
@@ -38,7 +42,7 @@ void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
     return;
   }
   node_ = std::make_unique<FetchNode>(options, output);
-  connector_ = std::make_unique<PathConnector>(*loop_, *node_);
+  connector_ = std::make_unique<PathConnector>(*loop_, *node_, *proxy_);
   // One missing interface is a link that can appear later. If all are missing, the configuration is wrong.
   Result<> result;
   bool has_socket = false;

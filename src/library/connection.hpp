@@ -11,8 +11,8 @@ namespace rankcast::client {
 
 class Connection {
  public:
-  /// Each path has passed validate_path().
-  explicit Connection(std::vector<Path> paths);
+  /// Each path has passed validate_path(). Throws Exception if `proxy_option` is invalid.
+  Connection(std::vector<Path> paths, std::string proxy_option);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -36,6 +36,7 @@ class Connection {
   /// Returns false if the paths are no longer those of get_paths(), or if the loop has failed.
   [[nodiscard]] bool is_reusable() const { return is_reusable_; }
   [[nodiscard]] const std::vector<Path>& get_paths() const { return paths_; }
+  [[nodiscard]] const std::string& get_proxy_option() const { return proxy_option_; }
   [[nodiscard]] NodeLoop& get_loop() { return *loop_; }
 
   /// Requires start_fetch().
@@ -46,6 +47,8 @@ class Connection {
   void detect_system_sleep(TimePoint now);
 
   std::vector<Path> paths_;
+  std::string proxy_option_;
+  std::shared_ptr<ProxyClient> proxy_;
   std::unique_ptr<NodeLoop> loop_ = get_platform().make_node_loop();
   std::unique_ptr<FetchNode> node_;
   std::unique_ptr<PathConnector> connector_;

@@ -8,11 +8,14 @@ constexpr size_t kMaxIdleConnections = 4;
 
 }  // namespace
 
-std::unique_ptr<Connection> ConnectionPool::take_connection(const std::vector<Path>& paths) {
+std::unique_ptr<Connection> ConnectionPool::take_connection(const std::vector<Path>& paths,
+                                                            const std::string& proxy_option) {
   const std::scoped_lock lock(mutex_);
   while (true) {
-    const auto entry = std::ranges::find(connections_, paths, &Connection::get_paths);
-    if (entry == connections_.end()) return std::make_unique<Connection>(paths);
+    const auto entry = std::ranges::find_if(connections_, [&](const std::unique_ptr<Connection>& connection) {
+      return connection->get_paths() == paths && connection->get_proxy_option() == proxy_option;
+    });
+    if (entry == connections_.end()) return std::make_unique<Connection>(paths, proxy_option);
     std::unique_ptr<Connection> connection = std::move(*entry);
     connections_.erase(entry);
     connection->stop_idle_thread();

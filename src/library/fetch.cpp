@@ -46,7 +46,8 @@ class Fetch::Implementation {
         path_count_(options_.paths.size()) {
     validate_path_count(path_count_);
     std::ranges::for_each(options_.paths, validate_path);
-    connection_ = pool ? pool->take_connection(options_.paths) : std::make_unique<Connection>(options_.paths);
+    connection_ = pool ? pool->take_connection(options_.paths, options_.proxy)
+                       : std::make_unique<Connection>(options_.paths, options_.proxy);
     session_ =
         std::make_shared<FetchSession>(*connection_, options_, pool ? ConnectionPool::kKeepAliveTime : 0s);
     apply_settings();

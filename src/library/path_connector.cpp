@@ -47,7 +47,8 @@ std::vector<SocketAddress> PathConnector::Connection::list_addresses() const {
   return addresses;
 }
 
-PathConnector::PathConnector(NodeLoop& loop, FetchNode& node) : loop_(&loop), node_(&node) {
+PathConnector::PathConnector(NodeLoop& loop, FetchNode& node, const ProxyClient& proxy)
+    : loop_(&loop), node_(&node), proxy_(&proxy) {
   owner_->connector = this;
   loop.add_periodic_task(kRetryInterval, [this](TimePoint now) {
     for (PathIndex index = 0; index < connections_.size(); ++index) {
@@ -69,10 +70,14 @@ Result<> PathConnector::add_path(const Path& path) {
                       .budget_bytes = path.budget_bytes,
                       .is_pinned = path.is_pinned};
   if (is_mirror_path(path)) {
-    options.mirror = make_http_mirror(
-        *loop_, {*parse_mirror_url(path.routers.front()), path.interface_name, path.source_address});
+    options.mirror = make_http_mirror(*loop_, {*parse_mirror_url(path.routers.front()), path.interface_name,
+                                               path.source_address, proxy_->get_settings()});
   } else {
     connections_.back().lookups.resize(path.routers.size());
+    options.describe_proxy_error = [this, index = connections_.size() - 1] {
+      const std::optional<uint16_t> socket_index = connections_[index].socket_index;
+      return socket_index ? proxy_->describe_error(*socket_index) : "";
+    };
   }
   return update_connection(get_current_time(), node_->add_path(std::move(options)));
 }
@@ -103,6 +108,8 @@ Result<> PathConnector::update_connection(TimePoint now, PathIndex index) {
     const bool needs_lookup =
         is_stalled || lookup.next_time == TimePoint::min() || !lookup.error_message.empty();
     if (needs_lookup && now >= lookup.next_time) start_lookup(index, router_index);
+    // A firewall can drop DNS queries, and a resolver then fails only after many seconds.
+    if (now >= connection.order_deadline) add_placeholder(index, router_index);
   }
   update_routers(now, index);
   return {};
@@ -153,7 +160,8 @@ void PathConnector::close_socket(PathIndex index) {
 void PathConnector::remember_routers() {
   for (PathIndex index = 0; index < connections_.size(); ++index) {
     Connection& connection = connections_[index];
-    const std::vector<SocketAddress> routers = node_->list_good_routers(index);
+    std::vector<SocketAddress> routers = node_->list_good_routers(index);
+    std::erase_if(routers, is_placeholder_address);
     if (connection.path.router_cache_path.empty() || routers.empty()) continue;
     if (std::exchange(connection.remembered_routers, routers) != routers)
       store_remembered_routers(connection.path, routers);
@@ -192,10 +200,24 @@ void PathConnector::record_lookup(PathIndex index, size_t router_index, const Lo
   lookup.next_time = get_current_time() + kLookupRetryDelay;
   lookup.error_message = result ? "" : result.error().message;
   connection.has_new_addresses = true;
-  if (!result) return;
-  lookup.addresses = *result;
-  for (const SocketAddress& address : *result)
+  result ? set_addresses(index, router_index, *result) : add_placeholder(index, router_index);
+}
+
+void PathConnector::set_addresses(PathIndex index, size_t router_index,
+                                  const std::vector<SocketAddress>& addresses) {
+  Connection& connection = connections_[index];
+  connection.lookups[router_index].addresses = addresses;
+  connection.has_new_addresses = true;
+  for (const SocketAddress& address : addresses)
     loop_->set_server_name(address, connection.path.routers[router_index]);
+}
+
+void PathConnector::add_placeholder(PathIndex index, size_t router_index) {
+  const Connection& connection = connections_[index];
+  if (!connection.lookups[router_index].addresses.empty()) return;
+  const HostAndPort router = *parse_host_and_port(connection.path.routers[router_index]);
+  if (proxy_->get_settings().is_used_for(router.host))
+    set_addresses(index, router_index, {make_placeholder_address(router)});
 }
 
 void PathConnector::update_routers(TimePoint now, PathIndex index) {
@@ -224,7 +246,8 @@ void PathConnector::update_routers(TimePoint now, PathIndex index) {
   std::vector<NetworkPath> routers;
   const auto add_router = [&](const SocketAddress& address) {
     const NetworkPath router{.remote = address, .socket_index = *connection.socket_index};
-    const bool is_reachable = !source || source->is_ipv4() == address.ip.is_ipv4();
+    const bool is_reachable =
+        !source || source->is_ipv4() == address.ip.is_ipv4() || is_placeholder_address(address);
     if (is_reachable && routers.size() < kMaxRoutersPerPath && std::ranges::count(routers, router) == 0) {
       routers.push_back(router);
     }

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "client/fetch_node.hpp"
+#include "proxy/proxy_client.hpp"
 #include "rankcast/fetch.hpp"
 #include "runtime/node_loop.hpp"
 
@@ -12,7 +13,7 @@ namespace rankcast::client {
 
 class PathConnector {
  public:
-  PathConnector(NodeLoop& loop, FetchNode& node);
+  PathConnector(NodeLoop& loop, FetchNode& node, const ProxyClient& proxy);
   PathConnector(const PathConnector&) = delete;
   PathConnector& operator=(const PathConnector&) = delete;
   ~PathConnector();
@@ -61,10 +62,15 @@ class PathConnector {
   void close_socket(PathIndex index);
   void start_lookup(PathIndex index, size_t router_index);
   void record_lookup(PathIndex index, size_t router_index, const LookupResult& result);
+  void set_addresses(PathIndex index, size_t router_index, const std::vector<SocketAddress>& addresses);
+
+  /// Gives a router without an address a placeholder, if the proxy can resolve its name.
+  void add_placeholder(PathIndex index, size_t router_index);
   void update_routers(TimePoint now, PathIndex index);
 
   NodeLoop* loop_;
   FetchNode* node_;
+  const ProxyClient* proxy_;
   std::vector<Connection> connections_;
   std::shared_ptr<SharedOwner> owner_ = std::make_shared<SharedOwner>();
 };

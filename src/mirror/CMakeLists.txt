@@ -1,1 +1,1 @@
-rankcast_add_library(mirror rankcast_client rankcast_runtime)
+rankcast_add_library(mirror rankcast_client rankcast_proxy)

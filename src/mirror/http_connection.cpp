@@ -1,6 +1,7 @@
 #include "mirror/http_connection.hpp"
 
 #include "base/version.hpp"
+#include "proxy/tunnel_socket.hpp"
 #include "runtime/curl_library.hpp"
 
 namespace rankcast {
@@ -100,6 +101,18 @@ std::optional<CURLcode> run_transfer(CURLM* multi_handle, CURL* handle,
   return multi_code == CURLM_OK ? code : CURLE_OUT_OF_MEMORY;
 }
 
+std::string describe_failure(CURL* handle, CURLcode code, std::string_view error_text,
+                             const ProxySettings& settings) {
+  const CurlLibrary& curl = *load_curl_library();
+  CurlInteger status = 0;
+  curl.easy_getinfo(handle, CURLINFO_HTTP_CONNECTCODE, &status);
+  if (settings.proxy && status != 0 && !is_success_status(static_cast<int>(status)))
+    return describe_tunnel_refusal(*settings.proxy, "for the mirror", static_cast<int>(status));
+  // libcurl quotes a proxy URL that it cannot use, with its password.
+  if (error_text.starts_with("Unsupported proxy")) return "the proxy URL of the environment is unsupported";
+  return error_text.empty() ? curl.easy_strerror(code) : std::string(error_text);
+}
+
 }  // namespace
 
 Result<> HttpConnection::open_handles() {
@@ -128,6 +141,10 @@ Result<> HttpConnection::open_handles() {
   set_option(CURLOPT_WRITEFUNCTION, handle_body_bytes);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): libcurl reads the proxy variables on this thread too.
   if (const char* path = std::getenv("SSL_CERT_FILE")) set_option(CURLOPT_CAINFO, path);
+  // libcurl reads the environment itself, and also supports SOCKS there.
+  if (const ProxySettings& settings = options_->proxy_settings; settings.is_from_option) {
+    set_option(CURLOPT_PROXY, settings.proxy.value_or(HttpProxy{}).url.c_str());
+  }
   if (!options_->interface_name.empty())
     set_option(CURLOPT_INTERFACE, ("if!" + options_->interface_name).c_str());
   if (!options_->source_address.empty())
@@ -159,7 +176,7 @@ Result<> HttpConnection::run_request(const HttpRequest& request, const std::atom
   if (!code) return make_error(ErrorCode::kUnavailable, "the request is cancelled");
   if (*code != CURLE_OK)
     return make_error(ErrorCode::kUnavailable, "{}",
-                      error_text[0] != '\0' ? error_text.data() : curl.easy_strerror(*code));
+                      describe_failure(handle, *code, error_text.data(), options_->proxy_settings));
   RANKCAST_RETURN_IF_ERROR(reader.check_status());
   if (request.is_range && reader.offset != request.end_offset) return make_truncation_error();
   return {};

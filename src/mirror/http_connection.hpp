@@ -8,6 +8,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "proxy/proxy_settings.hpp"
 
 namespace rankcast {
 
@@ -15,6 +16,7 @@ struct HttpOptions {
   std::string base_url;        ///< Without a trailing '/'.
   std::string interface_name;  ///< May be empty.
   std::string source_address;  ///< May be empty. It takes precedence over `interface_name`.
+  ProxySettings proxy_settings;
 };
 
 struct HttpRequest {

@@ -27,6 +27,11 @@ Result<CurlLibrary> load_curl_functions() {
   load_function(curl.multi_poll, "curl_multi_poll");
   load_function(curl.multi_info_read, "curl_multi_info_read");
   load_function(curl.multi_cleanup, "curl_multi_cleanup");
+  load_function(curl.url, "curl_url");
+  load_function(curl.url_set, "curl_url_set");
+  load_function(curl.url_get, "curl_url_get");
+  load_function(curl.url_cleanup, "curl_url_cleanup");
+  load_function(curl.free, "curl_free");
   if (!result) return make_error(ErrorCode::kUnavailable, "cannot load libcurl: {}", result.error().message);
   if (const CURLcode code = global_init(CURL_GLOBAL_DEFAULT); code != CURLE_OK)
     return make_error(ErrorCode::kUnavailable, "cannot initialize libcurl: {}", curl.easy_strerror(code));

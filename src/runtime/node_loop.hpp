@@ -7,7 +7,7 @@
 #include <list>
 #include <mutex>
 
-#include "runtime/socket_driver.hpp"
+#include "runtime/connection_proxy.hpp"
 
 namespace rankcast {
 
@@ -26,6 +26,9 @@ class NodeLoop {
 
   /// See TlsConnections::set_server_name().
   virtual void set_server_name(const SocketAddress& remote, std::string_view host_and_port) = 0;
+
+  /// See TlsConnections::set_proxy().
+  virtual void set_proxy(std::shared_ptr<ConnectionProxy> proxy) = 0;
 
   /// Drives `node` until request_stop() is called or `is_finished`, which is evaluated after each
   /// Node::poll(), returns true. It then polls the node while work is due, for at most 2 s, so that all

@@ -39,6 +39,10 @@ class SocketLoop final : public NodeLoop, private DatagramSink {
     connections_.set_server_name(remote, host_and_port);
   }
 
+  void set_proxy(std::shared_ptr<ConnectionProxy> proxy) override {
+    connections_.set_proxy(std::move(proxy));
+  }
+
  private:
   void close_socket(uint16_t socket_index) override {
     sockets_.erase(socket_index);

@@ -1,6 +1,7 @@
 #include "runtime/tls_connections.hpp"
 
 #include "runtime/address_resolution.hpp"
+#include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
@@ -30,13 +31,26 @@ ConnectionId TlsConnections::open_connection(const NetworkPath& path, SegmentSiz
   NetworkPath connection_path = path;
   connection_path.connection_id = allocate_connection_id();
   const std::optional<LocalLink>& link = local_links_[path.socket_index];
-  if (auto socket = link ? connect_socket(*link, connection_path, segment_size) : nullptr) {
+  if (auto socket = link ? open_stream_socket(*link, connection_path, segment_size) : nullptr) {
     if (!client_context_) client_context_ = make_client_tls_context();
     add_connection(connection_path, std::move(socket), client_context_, server_names_[path.remote]);
   } else {
     events_.push_back({connection_path.connection_id, ConnectionEvent::Kind::kClosed});
   }
   return connection_path.connection_id;
+}
+
+std::unique_ptr<StreamSocket> TlsConnections::open_stream_socket(const LocalLink& link,
+                                                                 const NetworkPath& path,
+                                                                 SegmentSize segment_size) {
+  if (!is_proxied(path.remote)) return connect_socket(link, path, segment_size);
+  return proxy_->open_tunnel(get_current_time(), path, server_names_[path.remote],
+                             [&](const SocketAddress& proxy_address) {
+                               NetworkPath proxy_path = path;
+                               proxy_path.remote = proxy_address;
+                               // The proxy chooses the segment size towards the router.
+                               return connect_socket(link, proxy_path, SegmentSize::kDefault);
+                             });
 }
 
 void TlsConnections::add_connection(const NetworkPath& path, std::unique_ptr<StreamSocket> socket,

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/metric.hpp"
+#include "runtime/connection_proxy.hpp"
 #include "runtime/datagram_framing.hpp"
 #include "runtime/tls_stream.hpp"
 
@@ -23,6 +24,9 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
   /// numeric. Middleboxes filter and route by it.
   void set_server_name(const SocketAddress& remote, std::string_view host_and_port);
 
+  /// Call it at most once, before the first connection.
+  void set_proxy(std::shared_ptr<ConnectionProxy> proxy) { proxy_ = std::move(proxy); }
+
   /// Reads a bounded amount from each. Call flush() afterwards.
   void read_all_connections(const DatagramHandler& handle_datagram);
 
@@ -39,6 +43,9 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
   std::vector<ConnectionEvent> take_events() final { return std::exchange(events_, {}); }
 
  protected:
+  bool is_proxied(const SocketAddress& remote) {
+    return proxy_ && proxy_->is_used_for(remote, server_names_[remote]);
+  }
   const std::optional<LocalLink>& get_local_link(uint16_t socket_index) { return local_links_[socket_index]; }
 
   /// Flooded connections delay timers and UDP by at most this much input.
@@ -87,6 +94,8 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
   virtual void handle_first_datagram(const NetworkPath& /*path*/) {}
   virtual void handle_removal(const NetworkPath& /*path*/) {}
 
+  std::unique_ptr<StreamSocket> open_stream_socket(const LocalLink& link, const NetworkPath& path,
+                                                   SegmentSize segment_size);
   std::optional<CloseReason> read_records(Connection& connection, size_t max_record_count,
                                           const DatagramHandler& handle_datagram);
   std::optional<CloseReason> write_connection(Connection& connection);
@@ -94,7 +103,8 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
 
   std::map<uint16_t, std::optional<LocalLink>> local_links_;
   std::map<SocketAddress, std::string> server_names_;
-  TlsContext client_context_;  ///< Created on first use, because that takes a millisecond.
+  std::shared_ptr<ConnectionProxy> proxy_;  ///< May be null. It outlives `connections_`.
+  TlsContext client_context_;               ///< Created on first use, because that takes a millisecond.
   std::unordered_map<ConnectionId, Connection> connections_;
   uint64_t connection_count_ = 0;
   std::vector<ConnectionId> unflushed_ids_;

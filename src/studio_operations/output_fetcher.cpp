@@ -21,6 +21,8 @@ Result<std::shared_ptr<const Manifest>> OutputFetcher::fetch_content(const std::
   }
   EventLoop loop;
   add_default_socket(loop);
+  loop.set_proxy(proxy);
+  for (const OriginEndpoint& endpoint : endpoints) loop.set_server_name(endpoint.address, endpoint.label);
   Result<std::shared_ptr<FetchOutput>> output;  // It outlives the threads of the executor.
   ThreadPoolExecutor executor(loop, kFileOutputQueueCount);
   output = make_output(executor);

@@ -5,6 +5,7 @@
 #include "entitlement/credentials.hpp"
 #include "origin_client/origin_endpoint.hpp"
 #include "packer/base_version.hpp"
+#include "runtime/connection_proxy.hpp"
 
 namespace rankcast {
 
@@ -19,6 +20,7 @@ struct OutputFetcher {
   /// With kAccept, an outdated router can supply the manifest of a released name without its key.
   EmbargoPolicy embargo_policy = EmbargoPolicy::kFail;
   std::shared_ptr<Credentials> credentials;  ///< For a restricted name.
+  std::shared_ptr<ConnectionProxy> proxy;    ///< May be null. It serves one fetch at a time.
 
   /// Blocks until the fetch has ended, and returns the manifest of `name`.
   [[nodiscard]] Result<std::shared_ptr<const Manifest>> fetch_content(const std::string& name,

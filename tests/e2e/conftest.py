@@ -1,4 +1,5 @@
 """Fixtures of the end-to-end tests, which run the built programs on loopback."""
+import os
 import shutil
 
 import pytest
@@ -10,6 +11,8 @@ from harness.mirror import Mirror, create_certificate  # noqa: E402
 
 
 def pytest_configure(config):
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        del os.environ[name]  # A test uses no proxy but its own.
     for name in ("harness.isolation", "harness.scheduling"):
         config.pluginmanager.import_plugin(name)
 
@@ -54,9 +57,7 @@ def network(tmp_path):
 
 @pytest.fixture
 def mirror(network, monkeypatch):
-    """Returns an empty Mirror with its server, which the test's consoles trust and reach directly."""
+    """Returns an empty Mirror with its server, which the test's consoles trust."""
     certificate_path = create_certificate(network.directory)
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
-    for name in "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "no_proxy", "NO_PROXY":
-        monkeypatch.delenv(name, raising=False)
     return Mirror(network, certificate_path).start_server()

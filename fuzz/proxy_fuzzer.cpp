@@ -1,0 +1,20 @@
+// Parses arbitrary proxy URLs, no_proxy lists and responses to CONNECT.
+#include "proxy/tunnel_socket.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace rankcast;
+  const ByteSpan bytes(data, size);
+  const std::string_view text = as_string_view(bytes);
+  if (const Result<HttpProxy> proxy = parse_proxy_url(text))
+    RANKCAST_ASSERT(parse_host_and_port(proxy->address).has_value());
+  for (const std::string_view host : {std::string_view("edge.test"), {"192.0.2.1"}, text.substr(0, size / 2)})
+    std::ignore = is_host_in_no_proxy_list(text, host);
+
+  // The division into segments does not change the result.
+  const Result<std::optional<int>> status = ConnectResponseParser().add_bytes(bytes);
+  ConnectResponseParser parser;
+  Result<std::optional<int>> divided_status = parser.add_bytes(bytes.first(size / 2));
+  if (divided_status && !*divided_status) divided_status = parser.add_bytes(bytes.subspan(size / 2));
+  RANKCAST_ASSERT(status.value_or(0) == divided_status.value_or(0));
+  return 0;
+}

@@ -1,0 +1,1 @@
+rankcast_add_library(proxy rankcast_runtime rankcast_discovery)
