@@ -85,6 +85,7 @@ struct FaceContext {
   RevocationList revocations;
   RootPointer trusted_roots = options.identity;
   Duration poll_lateness{};  ///< How long after its deadline the current face is polled.
+  TimePoint hello_storm_end_time = TimePoint::min();  ///< Shortly after HelloFilter last dropped a Hello.
   SecureRandom secure_random;
   Random random;
   HmacContext hmac;

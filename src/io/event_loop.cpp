@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/prefetch.hpp"
+#include "io/hello_sampler.hpp"
 #include "io/input_moderator.hpp"
 #include "io/overflow_counter.hpp"
 #include "io/pause_counter.hpp"
@@ -139,6 +140,9 @@ class EventLoop::Implementation final : private DatagramSink {
     if (receive_threads_) deadline = std::min(deadline, receive_threads_->get_deadline());
     const TimePoint now = get_current_time();
     pause_counter_.count_iteration(now - wake_time_.value_or(now));
+    // Only the first socket of a node receives Hellos.
+    if (!sockets_.empty() && sockets_[0])
+      sockets_[0]->hello_sampler.update_filter(now, sockets_[0]->udp.get_descriptor());
     defer_input(node, now, deadline);
     const int count = wait_for_epoll(epoll_descriptor_.get(), events_, loop_->begin_wait(deadline));
     throw_if_failed(count, "epoll_pwait2");
@@ -177,6 +181,7 @@ class EventLoop::Implementation final : private DatagramSink {
   struct OpenSocket {
     UdpSocket udp;
     OverflowCounter overflow_counter;
+    HelloSampler hello_sampler;
 
     uint64_t update_drop_count() { return overflow_counter.update_drop_count(udp); }
   };
@@ -298,6 +303,7 @@ class EventLoop::Implementation final : private DatagramSink {
   void deliver_messages(Node& node, OpenSocket& socket, std::span<const ReceivedMessage> messages,
                         std::span<const VerifiedTag> tags) {
     socket.overflow_counter.count_messages(socket.udp, messages);
+    socket.hello_sampler.count_messages(messages);
     const auto system_time = std::chrono::system_clock::now();
     const TimePoint now = get_current_time();
     std::array<ByteSpan, ReceiveBatch::kMaxMessageCount> datagrams;

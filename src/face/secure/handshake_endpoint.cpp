@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxQueuedReplies = 4096;
 
+// Covers the round trips of the handshakes that have just started.
+constexpr Duration kHelloStormMemory = 250ms;
+
 // A Challenge that was delayed for longer carries a cookie that is about to expire.
 constexpr Duration kNonceLifetime = kCookieLifetime / 2;
 
@@ -129,8 +132,10 @@ HandshakeOutcome HandshakeEndpoint::handle_hello(TimePoint now, const NetworkPat
     queue_refusal(path, *hello, RefusalReason::kUnsupportedVersion);
     return FaceDropReason::kUnsupportedVersion;
   }
-  if (hello->role == Role::kClient && !hello_filter_.admit_hello(now, hello->initiator_token))
+  if (hello->role == Role::kClient && !hello_filter_.admit_hello(now, hello->initiator_token)) {
+    context_->hello_storm_end_time = now + kHelloStormMemory;
     return FaceDropReason::kDuplicate;
+  }
   if (redirect_client(now, path, *hello)) return std::nullopt;
   if (!check_admission(path, *hello)) return FaceDropReason::kFaceLimit;
   Challenge challenge =
