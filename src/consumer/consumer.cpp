@@ -93,7 +93,7 @@ TimePoint Consumer::Implementation::poll(TimePoint now) {
     }
     do {
       while (GenerationFetch* fetch = tables_.fetches.take_update()) update_fetch(now, *fetch);
-      hasher_.flush_fetches();
+      hasher_.flush_fetches(now);
       if (!tables_.fetches.has_update()) starter_.start_generations(now);
     } while (tables_.fetches.has_update());
     tables_.needs_scheduling = false;
@@ -170,7 +170,7 @@ void Consumer::Implementation::remove_satisfied_requests(TimePoint now, const Ge
 }
 
 void Consumer::Implementation::verify_fetch(TimePoint now, GenerationFetch& fetch) {
-  if (!fetch.attempt->decoded) hasher_.add_fetch(fetch);
+  if (!fetch.attempt->decoded) hasher_.add_fetch(now, fetch);
   if (!fetch.expected_hash || !fetch.attempt->hash) return;
   const Digest expected_hash = *fetch.expected_hash;
   const GenerationVerifier::Outcome outcome = verifier_.verify_generation(now, fetch, expected_hash);

@@ -5,23 +5,46 @@
 #include "base/sha256_batch.hpp"
 
 namespace rankcast {
+namespace {
+
+/// A console with 21 Mbit/s decodes its next generation within this time. See journal/console-cost.md.
+constexpr Duration kMaxHashDelay = 100ms;
+
+/// Until then a wrong generation must be found at once, because all of a router's slices can be wrong.
+constexpr uint64_t kMinVerifiedGenerations = 32;
+
+}  // namespace
 
 GenerationHasher::GenerationHasher(ConsumerTables& tables)
     : tables_(&tables), idle_queue_indexes_(tables.options.hash_executor.queue_indexes) {
   if (!idle_queue_indexes_.empty()) tasks_.emplace(*tables.options.hash_executor.executor);
 }
 
-void GenerationHasher::add_fetch(GenerationFetch& fetch) {
+void GenerationHasher::add_fetch(TimePoint now, GenerationFetch& fetch) {
   DecodeAttempt& attempt = *fetch.attempt;
   if (attempt.locator) attempt.decoder = attempt.locator->make_decoder();
   attempt.decoded = attempt.decoder.finish_generation();
-  jobs_.push_back({fetch.key, attempt.decoded});
+  jobs_.push_back({fetch.key, attempt.decoded, can_defer_hash(fetch) ? now + kMaxHashDelay : now});
 }
 
-void GenerationHasher::flush_fetches() {
+// Nothing waits for a generation of a range while further ones have not started.
+bool GenerationHasher::can_defer_hash(const GenerationFetch& fetch) const {
+  return fetch.is_in_range && !fetch.is_requested && fetch.content->has_ranges() &&
+         tables_->counters.generations_verified >= kMinVerifiedGenerations &&
+         tables_->counters.verification_failures == 0 && !fetch.attempt->decoded->get_bytes().empty();
+}
+
+void GenerationHasher::flush_fetches(TimePoint now) {
   if (jobs_.empty()) return;
   if (!tasks_) {
-    store_hashes(compute_hashes(std::exchange(jobs_, {})));
+    const bool keeps_last_job = jobs_.size() % 2 == 1 && now < jobs_.back().deadline;
+    if (keeps_last_job && jobs_.size() == 1) return;
+    std::vector<Job> jobs = std::exchange(jobs_, {});
+    if (keeps_last_job) {
+      jobs_.push_back(std::move(jobs.back()));
+      jobs.pop_back();
+    }
+    store_hashes(compute_hashes(std::move(jobs)));
   } else if (!idle_queue_indexes_.empty()) {
     submit_jobs(*tasks_);
   }
@@ -32,10 +55,10 @@ void GenerationHasher::submit_jobs(TaskScope& tasks) {
   idle_queue_indexes_.pop_back();
   tasks.submit_task(
       queue_index, [jobs = std::exchange(jobs_, {})] { return compute_hashes(jobs); },
-      [this, queue_index](TimePoint /*now*/, const std::vector<Job>& jobs) {
+      [this, queue_index](TimePoint now, const std::vector<Job>& jobs) {
         idle_queue_indexes_.push_back(queue_index);
         store_hashes(jobs);
-        flush_fetches();
+        flush_fetches(now);
       });
 }
 

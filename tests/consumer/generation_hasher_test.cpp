@@ -51,5 +51,27 @@ TEST_F(HashExecutorTest, IgnoresTheHashOfACancelledFetch) {
   EXPECT_TRUE(delivered_indexes_.empty());
 }
 
+using HashPairTest = ConsumerTest;
+
+TEST_F(HashPairTest, DeliversALongRangeInPairs) {
+  add_server(100, 20ms);
+  request_content(100 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 40; }, 20s));
+  for (size_t count = delivered_indexes_.size(); count < 60; count = delivered_indexes_.size()) {
+    ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() > count; }, 20s));
+    EXPECT_EQ((delivered_indexes_.size() - count) % 2, 0);
+  }
+  EXPECT_TRUE(wait_for_content(20s));
+}
+
+TEST_F(HashPairTest, DeliversAGenerationThatNoOtherFollows) {
+  add_server(5, 20ms);
+  request_content(60 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 40; }, 60s));
+  const size_t count = delivered_indexes_.size();
+  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() > count; }, 20s));
+  EXPECT_EQ(delivered_indexes_.size(), count + 1);
+}
+
 }  // namespace
 }  // namespace rankcast
