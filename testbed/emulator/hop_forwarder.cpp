@@ -76,8 +76,7 @@ HopForwarder::HopForwarder(Reactor& reactor, HopForwarderOptions options)
 void HopForwarder::select_flow(uint32_t flow_id) {
   const auto [entry, is_new] = flows_.try_emplace(flow_id);
   Flow& flow = entry->second;
-  recent_flow_ = &flow;
-  recent_flow_id_ = flow_id;
+  get_cache_entry(flow_id) = {&flow, flow_id};
   if (!is_new) return;
   const HopPlan& plan = *options_.plan;
   const LinkDirection link_direction{flow_id / 2, get_direction(flow_id)};

@@ -88,9 +88,21 @@ class HopForwarder {
     QueuedLink::PacketReceiver receiver;  ///< Set for the first packet that ends on this thread.
   };
 
+  struct FlowCacheEntry {
+    Flow* flow = nullptr;
+    uint32_t flow_id = kCrossTrafficFlowId;
+  };
+  static constexpr unsigned kFlowCacheBits = 12;
+
+  FlowCacheEntry& get_cache_entry(uint32_t flow_id) {
+    constexpr uint32_t kFibonacciMultiplier = 2'654'435'769;
+    return flow_cache_[(flow_id * kFibonacciMultiplier) >> (32 - kFlowCacheBits)];
+  }
+
   Flow& get_flow(uint32_t flow_id) {
-    if (recent_flow_ == nullptr || recent_flow_id_ != flow_id) select_flow(flow_id);
-    return *recent_flow_;
+    const FlowCacheEntry& entry = get_cache_entry(flow_id);
+    if (entry.flow_id != flow_id) select_flow(flow_id);
+    return *entry.flow;
   }
 
   void select_flow(uint32_t flow_id);
@@ -104,8 +116,8 @@ class HopForwarder {
   QueuedLink::PacketReceiver forward_packet_;
   std::unordered_map<uint32_t, LocalHop> hops_;  ///< By directed index.
   std::unordered_map<uint32_t, Flow> flows_;
-  Flow* recent_flow_ = nullptr;  ///< Saves the lookup for most packets of a burst.
-  uint32_t recent_flow_id_ = 0;
+  std::array<FlowCacheEntry, 1U << kFlowCacheBits>
+      flow_cache_;                                 ///< Saves the three cache misses of a lookup.
   std::vector<std::vector<LinkPacket>> outboxes_;  ///< By thread.
 };
 

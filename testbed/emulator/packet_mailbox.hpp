@@ -12,30 +12,51 @@ class PacketMailbox {
   PacketMailbox(Reactor& reactor, QueuedLink::PacketReceiver receiver)
       : reactor_(&reactor), receiver_(std::move(receiver)) {}
 
-  /// Empties `packets`. Any thread may call it.
+  /// Takes the storage of `packets`, which saves a copy. Any thread may call it.
   void post_packets(std::vector<LinkPacket>& packets) {
     std::unique_lock lock(mutex_);
-    const bool was_empty = packets_.empty();
-    std::ranges::move(packets, std::back_inserter(packets_));
+    const bool was_empty = batches_.empty();
+    batches_.push_back(std::move(packets));
     lock.unlock();
-    packets.clear();
+    packets = {};
+    if (auto& spare_batches = get_spare_batches(); !spare_batches.empty()) {
+      packets = std::move(spare_batches.back());
+      spare_batches.pop_back();
+    }
     if (was_empty) reactor_->post_task([this](TimePoint /*now*/) { deliver_packets(); });
   }
 
  private:
+  using Batches = std::vector<std::vector<LinkPacket>>;
+  static constexpr size_t kMaxSpareBatchCount = 64;
+
+  /// The empty vectors that this thread has received. It can write to them without a cache miss.
+  static Batches& get_spare_batches() {
+    thread_local Batches batches;
+    return batches;
+  }
+
   void deliver_packets() {
     std::unique_lock lock(mutex_);
-    packets_.swap(delivered_packets_);
+    batches_.swap(delivered_batches_);
     lock.unlock();
-    for (LinkPacket& packet : delivered_packets_) receiver_(std::move(packet));
-    delivered_packets_.clear();
+    for (const std::vector<LinkPacket>& batch : delivered_batches_) {
+      for (const LinkPacket& packet : batch) __builtin_prefetch(&packet, 1);
+    }
+    Batches& spare_batches = get_spare_batches();
+    for (std::vector<LinkPacket>& batch : delivered_batches_) {
+      for (LinkPacket& packet : batch) receiver_(std::move(packet));
+      batch.clear();
+      if (spare_batches.size() < kMaxSpareBatchCount) spare_batches.push_back(std::move(batch));
+    }
+    delivered_batches_.clear();
   }
 
   Reactor* reactor_;
   QueuedLink::PacketReceiver receiver_;
-  std::vector<LinkPacket> delivered_packets_;
+  Batches delivered_batches_;
   std::mutex mutex_;
-  std::vector<LinkPacket> packets_;
+  Batches batches_;
 };
 
 }  // namespace rankcast::testbed

@@ -14,6 +14,8 @@ class FileClients {
  public:
   FileClients(const RunContext& context, Emulator& emulator);
 
+  [[nodiscard]] bool has_clients() const { return !clients_.empty(); }
+
   /// Starts the clients that have arrived by the scenario time `time`, and inspects those that run.
   void poll_clients(Duration time);
 

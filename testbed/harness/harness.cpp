@@ -23,6 +23,7 @@ namespace {
 
 /// The precision of arrivals and faults that involve a process.
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kIdlePollInterval = 20ms;
 constexpr Duration kReadinessPollInterval = 10ms;
 constexpr Duration kResidualDelay = 10s;
 
@@ -206,6 +207,12 @@ class Harness {
            publications_.is_finished(Duration::max()) && emulator_.finish_shard();
   }
 
+  [[nodiscard]] Duration choose_poll_interval(Duration time) const {
+    const bool is_event_near = !events_.empty() && events_.begin()->first < time + (2 * kIdlePollInterval);
+    const bool has_processes = file_clients_.has_clients() || !publications_.is_finished(Duration::max());
+    return is_event_near || has_processes ? kPollInterval : kIdlePollInterval;
+  }
+
   std::vector<CpuTimes> run_timeline() {
     CpuSampler cpu_sampler;
     LoadSummary load_summary;
@@ -228,7 +235,7 @@ class Harness {
       printer.print_progress({to_seconds(time), arrival_times_.size(), arrived_count - finished_count,
                               finished_count, emulator_.get_received_bytes()});
       cpu_sampler.poll_sampler(time);
-      wait_for_events(kPollInterval);
+      wait_for_events(choose_poll_interval(time));
     }
     if (context_.is_terminated()) record_.notes.emplace_back("SIGTERM ended the run before its last fetch.");
     return cpu_sampler.finish_samples();

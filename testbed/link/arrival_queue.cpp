@@ -11,14 +11,15 @@ void ArrivalQueue::prefetch_front() const {
 }
 
 void ArrivalQueue::find_front_lane() {
-  if (Lane& lane = lanes_[front_lane_index_]; lane.packets.is_empty()) {
-    lanes_.pop_back();
-  } else {
-    lane.front_key = {lane.packets.get_front().time, lane.packets.get_front().flow_id};
-  }
   front_lane_index_ = 0;
+  second_key_ = {kNoDeadline};
   for (size_t index = 1; index < lanes_.size(); ++index) {
-    if (lanes_[index].front_key < lanes_[front_lane_index_].front_key) front_lane_index_ = index;
+    const Key& key = lanes_[index].front_key;
+    if (key < lanes_[front_lane_index_].front_key) {
+      second_key_ = lanes_[std::exchange(front_lane_index_, index)].front_key;
+    } else {
+      second_key_ = std::min(second_key_, key);
+    }
   }
   front_time_ = is_empty() ? kNoDeadline : lanes_[front_lane_index_].front_key.time;
 }

@@ -16,8 +16,11 @@ class ArrivalQueue {
     if (index == lanes_.size()) {
       lanes_.push_back({.front_key = key});
       if (index == 0 || key < lanes_[front_lane_index_].front_key) {
+        second_key_ = index == 0 ? Key{kNoDeadline} : lanes_[front_lane_index_].front_key;
         front_lane_index_ = index;
         front_time_ = key.time;
+      } else {
+        second_key_ = std::min(second_key_, key);
       }
     }
     lanes_[index].back_key = key;
@@ -31,7 +34,15 @@ class ArrivalQueue {
 
   /// The queue must not be empty.
   LinkPacket pop_packet() {
-    LinkPacket packet = lanes_[front_lane_index_].packets.pop_packet();
+    Lane& lane = lanes_[front_lane_index_];
+    LinkPacket packet = lane.packets.pop_packet();
+    if (lane.packets.is_empty()) {
+      lanes_.pop_back();
+    } else {
+      lane.front_key = {lane.packets.get_front().time, lane.packets.get_front().flow_id};
+      front_time_ = lane.front_key.time;
+      if (lane.front_key < second_key_) return packet;
+    }
     find_front_lane();
     return packet;
   }
@@ -60,6 +71,7 @@ class ArrivalQueue {
   std::vector<Lane> lanes_;  ///< None is empty. Their back keys decrease, so the last one empties first.
   size_t front_lane_index_ = 0;
   TimePoint front_time_ = kNoDeadline;
+  Key second_key_;  ///< The least front key of the other lanes.
 };
 
 }  // namespace rankcast::testbed
