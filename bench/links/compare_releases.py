@@ -13,12 +13,16 @@ from pathlib import Path
 from fetch_case import Report
 from sharing_figures import MIN_FAIR_TIME_S, get_percentile
 
+TESTBED = Path(__file__).resolve().parents[2] / "build/bin/rankcast-testbed"
 COLUMNS = ["Build", "Result", "Failed", "Mean, s", "/ ordered", "p99 / pooled fair", "Last, s",
            "/ pooled fair", "Sent / content", "Metered", "Gbit/s per router core", "Gbit/s per core",
            "p99 lag, ms"]
 
 
-def run_scenario(testbed: Path, arguments: list[str], report_path: Path) -> Report:
+def run_scenario(program: Path, arguments: list[str], report_path: Path) -> Report:
+    testbed = program
+    if program.name == "rankcast":
+        testbed, arguments = TESTBED, [*arguments, "--rankcast", str(program.resolve())]
     report_path.unlink(missing_ok=True)
     with report_path.with_suffix(".txt").open("w") as summary:
         subprocess.run([testbed, "run", *arguments, "--report", report_path], stdout=summary, check=False)
@@ -42,6 +46,7 @@ def format_row(name: str, report: Report, reference: Report) -> str:
     metered_share = (sum(link["bytes_received"] for link in link_classes if link["metered"])
                      / sum(link["bytes_received"] for link in link_classes))
     cpu_s = report["emulators"][0]["cpu_s"] + sum(node["cpu_s"] for node in report["nodes"])
+    has_console_processes = any(client["peak_rss_mib"] for client in clients)  # Their CPU time is unknown.
     verified_gbit = sum(client["size_bytes"] for client in clients if client["outcome"] == "success") * 8e-9
     mean_s = statistics.fmean(times_s)
     cells = [name, "invalid" if report["invalid_reasons"] else "valid",
@@ -51,14 +56,16 @@ def format_row(name: str, report: Report, reference: Report) -> str:
              f"{last_s:.1f}", f"{last_s / float(reference['limits']['pooled_fair_duration_s']):.3f}",
              f"{float(report['metrics']['send_amplification']['max']):.3f}", f"{metered_share:.1%}",
              f"{report['metrics']['goodput_gbps_per_router_core']['max']:.2f}",
-             f"{verified_gbit / cpu_s:.2f}", f"{report['emulators'][0]['lags']['p99_ms']:.1f}"]
+             "-" if has_console_processes else f"{verified_gbit / cpu_s:.2f}",
+             f"{report['emulators'][0]['lags']['p99_ms']:.1f}"]
     return f"| {' | '.join(cells)} |"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", help="a scenario that every build accepts")
-    parser.add_argument("testbeds", nargs="+", type=Path, help="the rankcast-testbed programs, oldest first")
+    parser.add_argument("programs", nargs="+", type=Path,
+                        help="oldest first: each a rankcast-testbed, or a rankcast for this build's testbed")
     parser.add_argument("--output-directory", type=Path, required=True, help="gets each report and summary")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--run-options", default="", help="for `run`, as in --run-options='--threads 24'")
@@ -67,11 +74,11 @@ def main() -> None:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     print(f"| {' | '.join(COLUMNS)} |\n{'|---' * len(COLUMNS)}|")
     for round_index in range(arguments.rounds):
-        reports = [run_scenario(testbed, [arguments.scenario, *arguments.run_options.split()],
+        reports = [run_scenario(program, [arguments.scenario, *arguments.run_options.split()],
                                 arguments.output_directory / f"round{round_index}-build{index}.json")
-                   for index, testbed in enumerate(arguments.testbeds)]
-        for testbed, report in zip(arguments.testbeds, reports):
-            print(format_row(str(testbed), report, reports[-1]), flush=True)
+                   for index, program in enumerate(arguments.programs)]
+        for program, report in zip(arguments.programs, reports):
+            print(format_row(str(program), report, reports[-1]), flush=True)
 
 
 if __name__ == "__main__":

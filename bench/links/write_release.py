@@ -96,6 +96,15 @@ class Release(Rehearsal):
                 self.add_consoles(name, console, console_count, arrival,
                                   zipf_exponent=self.size.zipf_exponent)
 
+    def use_static_consoles(self) -> None:
+        """Makes each console a process that lists its region's routers, and reaches them over UDP."""
+        del self.link_classes["fibre_without_udp"]["udp"]
+        for group in self.client_groups:
+            group["output"] = "file"
+            for interface in group["interfaces"]:
+                del interface["discovery"]
+                interface["router_count"] = self.size.routers_per_region
+
     def list_faults(self, seed: int) -> list[Table]:
         generator = random.Random(seed)
         crash: Table = {"action": "crash", "duration_s": CRASH_DURATION_S}
@@ -157,6 +166,8 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="also selects the routers that fail")
     parser.add_argument("--without-limits", action="store_true",
                         help="omits the criteria that the testbed of 0.4.0 lacks")
+    parser.add_argument("--static-consoles", action="store_true",
+                        help="consoles are processes without discovery or TCP, which every version supports")
 
 
 def make_release(arguments: argparse.Namespace) -> Release:
@@ -168,8 +179,10 @@ def make_release(arguments: argparse.Namespace) -> Release:
 
 def format_scenario(arguments: argparse.Namespace) -> str:
     criteria = CORRECTNESS_CRITERIA + ([] if arguments.without_limits else LIMIT_CRITERIA)
-    return ("# Written by bench/links/write_release.py.\n"
-            + make_release(arguments).format_release(arguments.seed, criteria))
+    release = make_release(arguments)
+    if arguments.static_consoles:
+        release.use_static_consoles()
+    return "# Written by bench/links/write_release.py.\n" + release.format_release(arguments.seed, criteria)
 
 
 def main() -> None:
