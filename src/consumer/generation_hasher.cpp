@@ -10,8 +10,8 @@ namespace {
 /// A console with 21 Mbit/s decodes its next generation within this time. See journal/console-cost.md.
 constexpr Duration kMaxHashDelay = 100ms;
 
-/// Until then a wrong generation must be found at once, because all of a router's slices can be wrong.
-constexpr uint64_t kMinVerifiedGenerations = 32;
+/// Pairs would save a shorter fetch only a few milliseconds, and a faulty router must be found at once.
+constexpr uint64_t kMinVerifiedGenerations = 64;
 
 }  // namespace
 

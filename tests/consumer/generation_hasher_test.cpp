@@ -55,9 +55,9 @@ using HashPairTest = ConsumerTest;
 
 TEST_F(HashPairTest, DeliversALongRangeInPairs) {
   add_server(100, 20ms);
-  request_content(100 * kGenerationBytes);
-  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 40; }, 20s));
-  for (size_t count = delivered_indexes_.size(); count < 60; count = delivered_indexes_.size()) {
+  request_content(140 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 72; }, 20s));
+  for (size_t count = delivered_indexes_.size(); count < 92; count = delivered_indexes_.size()) {
     ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() > count; }, 20s));
     EXPECT_EQ((delivered_indexes_.size() - count) % 2, 0);
   }
@@ -66,8 +66,8 @@ TEST_F(HashPairTest, DeliversALongRangeInPairs) {
 
 TEST_F(HashPairTest, DeliversAGenerationThatNoOtherFollows) {
   add_server(5, 20ms);
-  request_content(60 * kGenerationBytes);
-  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 40; }, 60s));
+  request_content(90 * kGenerationBytes);
+  ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() >= 72; }, 60s));
   const size_t count = delivered_indexes_.size();
   ASSERT_TRUE(network_.run_until([&] { return delivered_indexes_.size() > count; }, 20s));
   EXPECT_EQ(delivered_indexes_.size(), count + 1);
