@@ -409,8 +409,15 @@ TimePoint FetchJob::poll_requests(TimePoint now) {
   if (const Error* refusal = mirrors_.find_refusal(); refusal != nullptr && !manifest_)
     result_ = tl::unexpected(*refusal);
   const bool can_resolution_change = !resolver_->is_idle(now);
-  const TimePoint deadline = std::min(
-      {mirror_deadline, poll_name_requests(now), consumer_->poll(now), check_optional_requests(now)});
+  const TimePoint name_deadline = poll_name_requests(now);
+  TimePoint consumer_deadline = consumer_->poll(now);
+  if (paths_->is_waiting_for_turn()) {
+    last_progress_time_ = now;
+    // A wait for a turn can last an hour, so the consumer's checks share the rarer wake-ups of the paths.
+    if (consumer_deadline > now) consumer_deadline = kNoDeadline;
+  }
+  const TimePoint deadline =
+      std::min({mirror_deadline, name_deadline, consumer_deadline, check_optional_requests(now)});
   if (can_resolution_change && phase_ != Phase::kCommitting) resolution_ = resolver_->get_resolution();
   return deadline;
 }
@@ -448,7 +455,6 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   const TimePoint path_deadline =
       std::max(paths_->poll(now), now + (expects_only_record ? kWaitingPollInterval : 0s));
   const TimePoint deadline = std::min(path_deadline, poll_requests(now));
-  if (paths_->is_waiting_for_turn()) last_progress_time_ = now;
   // No record can arrive over exhausted paths.
   if (!paths_->are_budgets_exhausted())
     last_progress_time_ = std::max(last_progress_time_, resolution_.wait_end_time);
