@@ -150,6 +150,8 @@ void add_run_command(CLI::App& app, int& exit_code) {
       ->type_name("FILE");
   command.add_flag("--realtime", arguments->options.has_realtime_priority,
                    "Give the emulator's threads priority over all processes; needs CAP_SYS_NICE");
+  command.add_flag("--reserve-caches", arguments->options.reserves_caches,
+                   "Make the routers' caches resident before time 0");
   add_shard_options(command, *arguments);
   command.callback(
       [arguments, &exit_code] { exit_code = convert_to_exit_code(run_on_processes(*arguments)); });

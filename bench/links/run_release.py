@@ -51,7 +51,7 @@ def run_shard(arguments: argparse.Namespace) -> int:
             "--hosts", directory / "hosts", "--shard-index", arguments.shard_index,
             "--start-time", arguments.start_time, "--keys", arguments.keys, "--threads", thread_count,
             "--tunnel-mtu", arguments.mtu, "--work-directory", directory / "run", "--report", report_path,
-            *([] if arguments.no_realtime else ["--realtime"])]
+            "--reserve-caches", *([] if arguments.no_realtime else ["--realtime"])]
         with report_path.with_suffix(".log").open("w") as log:
             testbed = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
             signal.signal(signal.SIGTERM, lambda *_: testbed.terminate())

@@ -311,6 +311,7 @@ Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& argume
   read_identity(reader, role, config.identity);
   if (role == Role::kRouter) {
     read_router_settings(reader, config.router);
+    reader.read_value("reserve-cache", config.reserved_cache_bytes, make_size_parser(0, kMaxCacheSizeBytes));
     read_state_directory(reader, arguments, config);
     read_tcp_settings(reader, config);
   } else {

@@ -90,6 +90,7 @@ Result<std::unique_ptr<Router>> create_router_within_limits(const RouterOptions&
   fitted_options.cache_size_bytes = update_cache_size(options, options.cache_size_bytes);
   Result<std::unique_ptr<Router>> result = Router::create(fitted_options, context.config.trust_store);
   RANKCAST_RETURN_IF_ERROR(result);
+  reserve_coding_buffers(std::min(context.config.reserved_cache_bytes, fitted_options.cache_size_bytes));
   context.loop.add_periodic_task(
       kMemoryLimitCheckInterval,
       [options, router = result->get(), size_bytes = fitted_options.cache_size_bytes](TimePoint) mutable {

@@ -103,6 +103,7 @@ std::vector<SettingDefinition> list_setting_definitions(Role role) {
   };
   const std::vector<SettingDefinition> router_definitions{
       {"cache-size", "SIZE", "Memory for cached content (default: 8GiB)"},
+      {"reserve-cache", "SIZE", "Part of --cache-size that is made resident at the start (default: 0)"},
       {"threads", "N", "Worker threads, or auto for one per CPU of the affinity and the quota (default: 1)"},
       {"disk-cache", "DIRECTORY", "Second cache tier, which persists across restarts (default: off)"},
       {"disk-cache-size", "SIZE", "Capacity of the disk cache (required with --disk-cache)"},

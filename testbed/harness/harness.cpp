@@ -117,7 +117,9 @@ class Harness {
     // The routers start last, so that no replication between origins can fill their caches.
     const std::set<size_t> warm_indices = scenario_->list_warm_routers();
     if (!warm_indices.empty()) warm_caches(warm_indices, deadline - (shard ? kRouterLeadTime : 0s));
-    if (shard) wait_until(deadline - kRouterLeadTime);
+    // Reserving a cache can take longer than kRouterLeadTime.
+    const bool starts_routers_early = context_.get_options().reserves_caches && warm_indices.empty();
+    if (shard && !starts_routers_early) wait_until(deadline - kRouterLeadTime);
     if (!warm_indices.empty()) finish_warming(warm_indices);
     std::cerr << "setup: starting the routers\n";
     set_up_routers(conditions, deadline);

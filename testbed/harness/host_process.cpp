@@ -90,7 +90,9 @@ void HostProcess::start_process() {
       command_.log_path.c_str());
   log_offset_ = ::lseek(log.get(), 0, SEEK_END);
   std::vector<std::string> variables = add_inherited_variables(command_.environment);
-  std::vector<char*> arguments = list_pointers(command_.arguments);
+  std::vector<std::string> words = command_.arguments;
+  std::ranges::move(std::exchange(command_.first_start_arguments, {}), std::back_inserter(words));
+  std::vector<char*> arguments = list_pointers(words);
   std::vector<char*> environment = list_pointers(variables);
   SpawnRequest request{.arguments = arguments.data(),
                        .environment = environment.data(),

@@ -32,6 +32,10 @@ struct RunOptions {
   /// because it needs CAP_SYS_NICE, and starves the nodes unless `thread_count` leaves cores for them. See
   /// journal/cluster-runs.md.
   bool has_realtime_priority = false;
+
+  /// Passes --reserve-cache to the routers, so that page faults cause no lag. It is off because older routers
+  /// lack the option, and it inflates their RSS. Turn it on for large caches; see journal/cluster-runs.md.
+  bool reserves_caches = false;
   std::optional<ShardOptions> shard;
 };
 

@@ -259,6 +259,12 @@ def test_sigterm_ends_the_run_with_a_report(start_run):
     assert any("SIGTERM" in note for note in report["notes"])
 
 
+def test_reserved_caches_are_resident_without_a_fetch(start_run):
+    unused_content = '[[content]]\nname = "unused"\nsize_bytes = 60_000_000\n'
+    run = start_run(make_scenario(make_clients("hash_sink"), unused_content), "--reserve-caches")
+    assert run.read_report()["metrics"]["router_peak_rss_mib"]["min"] > 60
+
+
 def test_key_without_effect_gives_a_warning(start_run):
     fault = make_fault("cancel", "console", at_s=0, probability=0.5)
     run = start_run(make_scenario(make_clients("hash_sink", expected_result="cancelled"), fault))
