@@ -2,6 +2,7 @@
 """Runs the release in shards, and merges their reports. docs/release-run.md describes it."""
 
 import argparse
+import contextlib
 import lzma
 import os
 import signal
@@ -81,6 +82,12 @@ def merge_shards(arguments: argparse.Namespace) -> int:
                                "--html", arguments.output_directory / "report.html"]).returncode
 
 
+def terminate_processes(process_ids: list[int]) -> None:
+    for process_id in process_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGTERM)
+
+
 def run_local_shards(arguments: argparse.Namespace) -> int:
     """Each shard is a child process with its own cores and loopback address."""
     if any(arguments.output_directory.rglob("shard-*.json.xz")):
@@ -94,7 +101,7 @@ def run_local_shards(arguments: argparse.Namespace) -> int:
                        stdout=subprocess.DEVNULL)
         arguments.hosts = [f"127.2.0.{1 + index}" for index in range(arguments.shard_count)]
         arguments.start_time = round(time.time() + LOCAL_SETUP_S + LOCAL_SETUP_S_PER_GB * patch_gb)
-        process_ids = []
+        process_ids: list[int] = []
         for arguments.shard_index in range(arguments.shard_count):
             if process_id := os.fork():
                 process_ids.append(process_id)
@@ -102,7 +109,7 @@ def run_local_shards(arguments: argparse.Namespace) -> int:
             first_index = arguments.shard_index * core_count % len(cores)
             os.sched_setaffinity(0, cores[first_index:first_index + core_count])
             os._exit(run_shard(arguments))
-        signal.signal(signal.SIGTERM, lambda *_: [os.kill(child, signal.SIGTERM) for child in process_ids])
+        signal.signal(signal.SIGTERM, lambda *_: terminate_processes(process_ids))
         if any([os.waitpid(process_id, 0)[1] for process_id in process_ids]):
             return 1
     return merge_shards(arguments)
