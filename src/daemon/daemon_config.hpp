@@ -25,8 +25,9 @@ struct DaemonConfig {
   size_t max_tcp_connections = 20'000;
   std::optional<SocketAddress> admin_address;
 
-  /// Spares the cache its page faults, which stalled some virtual machines for 10 to 40 ms during a release. It is
-  /// off because it delays the start by up to 3.3 s per GB. Set it on such machines; see journal/cluster-runs.md.
+  /// Spares the cache its page faults, which stalled some virtual machines for 10 to 40 ms during a release.
+  /// It is off because it delays the start by up to 3.3 s per GB. Set it on such machines; see
+  /// journal/cluster-runs.md.
   uint64_t reserved_cache_bytes = 0;
 
   // Only the fields that the settings of one role determine are set.

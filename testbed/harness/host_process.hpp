@@ -12,9 +12,9 @@
 namespace rankcast::testbed {
 
 struct Command {
-  std::vector<std::string> arguments;    ///< The first is the path of the program.
+  std::vector<std::string> arguments;              ///< The first is the path of the program.
   std::vector<std::string> first_start_arguments;  ///< A restart omits them.
-  std::filesystem::path log_path;        ///< Standard output and standard error are appended to it.
+  std::filesystem::path log_path;                  ///< Standard output and standard error are appended to it.
   std::vector<std::string> environment;  ///< Each NAME=VALUE replaces or adds to the harness's variables.
 
   void add_option(std::string name, std::string value) {

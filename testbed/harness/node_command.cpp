@@ -37,7 +37,8 @@ void add_cache_options(Command& command, const RunContext& context, size_t host_
   }
   command.add_option("--cache-size", std::to_string(memory_bytes));
   if (context.get_options().reserves_caches)
-    command.first_start_arguments = {"--reserve-cache", std::to_string(std::min(content_bytes, memory_bytes))};
+    command.first_start_arguments = {"--reserve-cache",
+                                     std::to_string(std::min(content_bytes, memory_bytes))};
 }
 
 void add_router_options(Command& command, const RunContext& context, size_t host_index) {

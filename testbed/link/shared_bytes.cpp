@@ -29,7 +29,7 @@ void SharedBytes::release_reference(Buffer* buffer) {
 
 void SharedBytes::replace_spare_references(SpareReferences references) {
   struct ThreadExitHandler {
-    ~ThreadExitHandler() { release_references(std::exchange(spare_references_, {})); }
+    ~ThreadExitHandler() { release_references(std::exchange(thread_references, {})); }
 
     static void release_references(SpareReferences spares) {
       if (spares.buffer != nullptr &&
@@ -38,7 +38,7 @@ void SharedBytes::replace_spare_references(SpareReferences references) {
     }
   };
   thread_local const ThreadExitHandler kHandler;
-  ThreadExitHandler::release_references(std::exchange(spare_references_, references));
+  ThreadExitHandler::release_references(std::exchange(thread_references, references));
 }
 
 }  // namespace rankcast::testbed

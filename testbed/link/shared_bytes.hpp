@@ -34,8 +34,8 @@ class SharedBytes {
   }
   ~SharedBytes() {
     if (buffer_ == nullptr) return;
-    if (spare_references_.buffer == buffer_) {
-      ++spare_references_.count;
+    if (thread_references.buffer == buffer_) {
+      ++thread_references.count;
     } else {
       release_reference(buffer_);
     }
@@ -50,8 +50,8 @@ class SharedBytes {
   [[nodiscard]] SharedBytes share_part(size_t offset, size_t size_bytes) const {
     SharedBytes part;
     if (buffer_ == nullptr) return part;
-    if (spare_references_.buffer != buffer_ || spare_references_.count == 1) acquire_references(buffer_);
-    --spare_references_.count;
+    if (thread_references.buffer != buffer_ || thread_references.count == 1) acquire_references(buffer_);
+    --thread_references.count;
     part.buffer_ = buffer_;
     part.offset_ = offset_ + static_cast<uint32_t>(offset);
     part.size_bytes_ = static_cast<uint32_t>(std::min(size_bytes, size_bytes_ - offset));
@@ -80,7 +80,7 @@ class SharedBytes {
   static void release_reference(Buffer* buffer);
   static void replace_spare_references(SpareReferences references);
 
-  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local SpareReferences spare_references_{};
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local SpareReferences thread_references{};
 
   Buffer* buffer_ = nullptr;
   uint32_t offset_ = 0;
