@@ -49,6 +49,14 @@ constexpr double kMinUtilization = 1.0 / 3;
 constexpr double kSaturatedCpuLoad = 0.85;
 constexpr double kTargetCpuLoad = 0.95;
 
+// A host that stalls varies the goodput under equal sharing too. That noise widens all tolerances, and the
+// load rises instead, because the goodput no longer shows whether the port is full. An attempt cannot measure
+// the noise, so it forgets it slowly.
+constexpr double kNoiseMemorySeconds = 8;
+constexpr double kOrderedNoiseMemorySeconds = 120;
+constexpr double kMaxNoise = 0.5;
+constexpr double kLoadPerNoise = 3;
+
 constexpr Duration kInitialRetryDelay = 8s;
 constexpr int kMaxRetryDoublings = 4;
 
@@ -57,7 +65,8 @@ constexpr int kMaxRetryDoublings = 4;
 double AdmissionController::get_admitted_rate() const {
   // The peak needs two periods to follow a port that has grown.
   const double capacity = std::max(get_capacity(), goodputs_.get_mean(kSamplesPerPeriod / 2));
-  return kMinLoad * std::exp2((deficit_s_ / kMaxDeficitSeconds) + cpu_headroom_.value_or(0)) * capacity;
+  return kMinLoad * std::exp2((deficit_s_ / kMaxDeficitSeconds) + cpu_headroom_.value_or(0)) *
+         (1 + (kLoadPerNoise * get_excess_noise())) * capacity;
 }
 
 void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
@@ -67,13 +76,15 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
   send_rates_.add_sample(sample.goodput + sample.loss_rate, decay);
   // Equal sharing would overload the slowed port for seconds.
   if (constexpr size_t kCount = kSamplesPerPeriod / 4;
-      is_rate_confirmed() && goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
+      is_rate_confirmed() && get_excess_noise() == 0 &&
+      goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
     goodputs_.discard_samples(kCount);
     send_rates_ = goodputs_;
     max_capacity_ = 0;
     deficit_s_ = 0;
   }
   if (is_ordering_ && get_capacity() > 0) {
+    noise_ *= 1 - (kSampleSeconds / kOrderedNoiseMemorySeconds);
     update_deficit();
     update_cpu_headroom();
     check_attempt(now, sample);
@@ -83,6 +94,21 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
 }
 
 bool AdmissionController::is_cpu_saturated() const { return cpu_loads_.get_mean() > kSaturatedCpuLoad; }
+
+double AdmissionController::get_excess_noise() const {
+  return std::clamp(noise_ - kRateTolerance, 0.0, kMaxNoise);
+}
+
+void AdmissionController::update_noise(bool is_congested) {
+  congested_count_ = is_congested ? congested_count_ + 1 : 0;
+  // The two periods must not include the start of the crowd or the end of an attempt.
+  if (congested_count_ < 3 * kSamplesPerPeriod) return;
+  const double previous_rate = goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
+  // The peak exceeds the mean by about twice the typical difference.
+  const double variation =
+      std::abs(goodputs_.get_mean() - previous_rate) / std::max(goodputs_.get_mean(), previous_rate);
+  noise_ = std::lerp(noise_, 2 * variation, kSampleSeconds / kNoiseMemorySeconds);
+}
 
 double AdmissionController::get_peak_decay() const {
   if (!is_ordering_ || is_cpu_saturated()) return 1;
@@ -96,15 +122,17 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
   const bool is_congested = capacity > 0 && sample.demand_rate > kMinCongestedLoad * capacity &&
                             sample.backlog_bytes > kMinBacklogSeconds * capacity;
   ++sample_count_;
+  update_noise(is_congested);
   // After an attempt, consoles over TCP and those with paths of their own need longer to reach their rates.
   const double other_rate = min_capacity_ == 0 ? goodputs_.get_mean(kSamplesPerPeriod / 2)
                                                : goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
-  const bool is_steady = is_cpu_saturated() || std::abs(other_rate - capacity) < kRateTolerance * capacity;
+  const bool is_steady = is_cpu_saturated() ||
+                         std::abs(other_rate - capacity) < (kRateTolerance + get_excess_noise()) * capacity;
   is_ordering_ = sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && now >= retry_time_;
   if (!is_ordering_) return;
   min_capacity_ = max_capacity_ = capacity;
   is_confirmed_ = false;
-  sample_count_ = 0;
+  sample_count_ = congested_count_ = 0;
   deficit_s_ = 0;
   cpu_headroom_.reset();
 }
@@ -121,7 +149,8 @@ void AdmissionController::update_cpu_headroom() {
 void AdmissionController::update_deficit() {
   const double utilization = std::max({goodputs_.get_utilization(), send_rates_.get_utilization(),
                                        cpu_loads_.get_mean(1) / kSaturatedCpuLoad});
-  deficit_s_ = std::max(0.0, deficit_s_ + (kSampleSeconds * (1 - kRateTolerance - utilization)));
+  deficit_s_ =
+      std::max(0.0, deficit_s_ + (kSampleSeconds * (1 - kRateTolerance - get_excess_noise() - utilization)));
   const bool is_minor = deficit_s_ < kMinorDeficitSeconds;
   sample_count_ = is_minor ? sample_count_ + 1 : 0;
   is_confirmed_ |= sample_count_ > 2 * kSamplesPerPeriod;
@@ -134,7 +163,8 @@ void AdmissionController::check_attempt(TimePoint now, const PortSample& sample)
   max_capacity_ = std::max(max_capacity_, get_capacity());
   const bool has_failed = deficit_s_ > kMaxDeficitSeconds;
   if (!has_failed && get_admitted_rate() < kMinLoad * sample.demand_rate &&
-      goodputs_.get_mean(kSamplesPerPeriod / 2) < kMaxCapacityGrowth * min_capacity_)
+      goodputs_.get_mean(kSamplesPerPeriod / 2) <
+          (kMaxCapacityGrowth + (kLoadPerNoise * get_excess_noise())) * min_capacity_)
     return;
   is_ordering_ = false;
   sample_count_ = 0;

@@ -38,8 +38,10 @@ class AdmissionController {
 
  private:
   [[nodiscard]] bool is_cpu_saturated() const;
+  [[nodiscard]] double get_excess_noise() const;
   [[nodiscard]] double get_peak_decay() const;
   void update_equal_sharing(TimePoint now, const PortSample& sample);
+  void update_noise(bool is_congested);
   void update_deficit();
   void update_cpu_headroom();
   void check_attempt(TimePoint now, const PortSample& sample);
@@ -50,9 +52,11 @@ class AdmissionController {
   RateHistory send_rates_;
   RateHistory cpu_loads_;
 
-  double min_capacity_ = 0;  // During the latest attempt, or 0.
-  double max_capacity_ = 0;  // The same, since the port last slowed.
-  double deficit_s_ = 0;     // The time of the port that this attempt has lost, beyond the tolerance.
+  double min_capacity_ = 0;     // During the latest attempt, or 0.
+  double max_capacity_ = 0;     // The same, since the port last slowed.
+  double noise_ = 0;            // The relative variation of the goodput under equal sharing.
+  size_t congested_count_ = 0;  // Consecutive samples of equal sharing with excess demand.
+  double deficit_s_ = 0;        // The time of the port that this attempt has lost, beyond the tolerance.
   std::optional<double> cpu_headroom_;  // The doublings of the admitted rate, while the CPU is the port.
   bool is_ordering_ = false;
   bool is_confirmed_ = false;  // This attempt has kept the port full at a low load.

@@ -163,6 +163,14 @@ TEST(PortSchedulerTest, UpdatesTheScheduleOfThousandsInTheBackground) {
   EXPECT_EQ(scheduler.get_status().console_count, kReportCount);
 }
 
+TEST(PortSchedulerTest, OrdersAPortWhoseRateNeverSettles) {
+  const Comparison result = compare_policies(make_crowd(), [](double time_s) {
+    return kPortRate / 2 * (1 + (0.25 * std::sin(1.7 * time_s)) + (0.15 * std::sin(0.6 * time_s)));
+  });
+  EXPECT_GT(result.mean_gain, 1.4);
+  EXPECT_LT(result.max_stretch, 1.05);
+}
+
 TEST(PortSchedulerTest, LeavesFullLinksAlone) {
   EXPECT_EQ(compare_policies(make_crowd(), [](double) { return 100 * kPortRate; }).max_stretch, 1);
 }
