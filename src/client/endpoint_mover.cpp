@@ -18,7 +18,24 @@ constexpr double kFullLinkFraction = 0.85;
 constexpr Duration kMinTrialRetryDelay = kMaxTrialDuration;
 
 /// A query disturbs the order of both routers, and finds only one that has recovered or run out of consoles.
-constexpr Duration kQueryInterval = 30s;
+constexpr Duration kMaxQueryInterval = 30s;
+
+// At a low load, that happens several times during a wait. A short service does not repay more queries.
+constexpr int kMaxFrequentQueryWaitRatio = 2;
+constexpr Duration kMinFrequentQueryServiceTime = 15s;
+constexpr int kQueriesPerWait = 6;
+constexpr Duration kMinQueryInterval = 5s;
+
+/// A path that gets less of its link from one router, and waits at the other, also asks a third one.
+constexpr double kServedLinkFraction = 0.6;
+
+Duration compute_query_interval(TimePoint now, const Endpoint& endpoint, const FaceService& service) {
+  const Duration service_time = service.finish_time - service.start_time;
+  if (service_time < kMinFrequentQueryServiceTime ||
+      service.start_time - endpoint.open_time > kMaxFrequentQueryWaitRatio * service_time)
+    return kMaxQueryInterval;
+  return std::clamp((service.start_time - now) / kQueriesPerWait, kMinQueryInterval, kMaxQueryInterval);
+}
 
 }  // namespace
 
@@ -196,13 +213,17 @@ void EndpointMover::close_waiting_endpoints(TimePoint now) {
 void EndpointMover::query_other_router(TimePoint now, const Endpoint& current) {
   const std::vector<const Endpoint*> open = table_->list_endpoints(&Endpoint::is_open);
   const auto sample_query_time = [&](bool is_urgent) {
-    return now + add_jitter(is_urgent ? kMoveDuration : kQueryInterval, *random_);
+    return now + add_jitter(is_urgent
+                                ? kMoveDuration
+                                : compute_query_interval(now, current, table_->get_face(current).service),
+                            *random_);
   };
   if (!query_time_) query_time_ = sample_query_time(open.size() == 1);
   if (current.is_draining()) query_time_ = std::min(*query_time_, sample_query_time(/*is_urgent=*/true));
-  if (now < *query_time_ || get_start_time(current) <= now + (2 * kMoveDuration) ||
-      !std::ranges::all_of(open, [this](const Endpoint* endpoint) { return is_waiting(*endpoint); }))
-    return;
+  const bool needs_service =
+      std::ranges::all_of(open, [this](const Endpoint* endpoint) { return is_waiting(*endpoint); }) ||
+      table_->get_goodput_pps() < kServedLinkFraction * meter_->get_last_round().capacity_pps;
+  if (now < *query_time_ || get_start_time(current) <= now + (2 * kMoveDuration) || !needs_service) return;
   query_time_ = sample_query_time(current.is_draining());
   std::vector<const Endpoint*> candidates = table_->list_endpoints([&](const Endpoint& endpoint) {
     return !endpoint.is_open() && now >= endpoint.retry_time && endpoint.is_tcp() == current.is_tcp() &&
