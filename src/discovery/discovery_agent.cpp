@@ -193,6 +193,18 @@ void DiscoveryAgent::collect_metrics(MetricList& metrics) const {
   metrics.add_gauge("rankcast_backlog_seconds",
                     "The time in which the router sends its backlog at the present rate.",
                     estimate_backlog_seconds(port));
+  metrics.add_gauge("rankcast_port_full",
+                    "1 while the router orders its consoles, or would with --service ordered.",
+                    port.is_full ? 1 : 0);
+  for (const auto& [name, help, rate_bps] :
+       {std::tuple("rankcast_port_bytes_per_second", "The goodput of the full port, or else the present one.",
+                   port.rate_bps),
+        std::tuple("rankcast_demand_bytes_per_second",
+                   "What the links of the consoles could take from this router.", port.demand_bps)})
+    metrics.add_gauge(name, help, static_cast<uint64_t>(std::min(rate_bps / CHAR_BIT, 1e18)));
+  metrics.add_gauge("rankcast_served_consoles", "Consoles that have their turn at the full port.",
+                    port.served_count);
+  metrics.add_gauge("rankcast_waiting_consoles", "Consoles that wait for their turn.", port.waiting_count);
   metrics.add_drop_counter("announcement", log_.get_drop_count());
 }
 

@@ -49,6 +49,7 @@ def test_waiting_console_and_rollout_show_the_expected_times(network):
     assert re.search(r"backlog of all names: .* MB; expected end in \d", run_rankcast(*rollout).stdout)
     assert 120_000_000 < router.get_metric("rankcast_backlog_bytes") < 240_000_000
     assert router.get_metric("rankcast_backlog_seconds") > 60
+    wait_until(lambda: router.get_metric("rankcast_waiting_consoles") > 0, "the metric of waiting consoles")
 
 
 def test_consoles_move_to_another_region_within_its_overflow_limit(network):
