@@ -32,6 +32,22 @@ With rates that are 12% too high and without idle paths, a port of 780 Mbit/s fe
 The lower tolerance cost short crowds 0.004. Never following would end an attempt on each host that stalls for 4% of the time. The first fix still fell without end where
 a tenth of the consoles declared five times their rate, so the fall is now limited to a tenth.
 
+## A port that never settles
+
+In a real run of 8,000 consoles, one machine lagged by 100 to 500 ms, and its routers did not order for 25 minutes. That build exported nothing about the order, so the cause is inferred.
+A simulated port whose rate steps between 50 and 100% every 1.3 s behaves alike: each attempt ends with a deficit or a growth, and the router then waits for up to 128 s.
+
+An attempt should be judged by what equal sharing achieves. So the router now measures how much the goodput varies under equal sharing, widens its tolerances by that, and raises the load instead. The table has 49 consoles with 100 MB.
+
+| Disturbance | Mean fetch, s: before / after | Time with an order |
+|---|---|---|
+| The port steps between 50 and 100% | 138 / 108 | 15% / 76% |
+| The port steps between 80 and 100% | 88 / 89 | 88% / 89% |
+| All hosts pause for 100 to 500 ms, 40% of the time | 101 / 98 | Attempts still end after 3 s, with a growth |
+| All hosts pause for 20 to 150 ms, 12% of the time | 56 / 55 | |
+
+It has not run on such a machine.
+
 ## Rate checks
 
 A console behind a policer or beside other traffic declares the rate of its line, and so [waits too long](bugs/links/policed-console-finishes-late.md). A router now remembers the goodput of a served console that stays below
@@ -45,6 +61,35 @@ two thirds of its share, and serves each long fetch once to find out. It needs n
 | Three CUBIC flows on 25 Mbit/s | 906 / 816 | 355 / 366 |
 
 The reference was first the mean goodput of the served consoles. It missed the limit whenever slow consoles were served, so it is now their computed share.
+
+## The slowest consoles at a low load
+
+The worst seeds of `sweep_ordering.py` list 4 to 16 routers that make no offers. A chart of each console's rate showed consoles that waited at two routers for 25 s while other ports had room. They asked a third router only every 30 s,
+and never while one router served them at a fifth of their link. The cells are means over 12 seeds with several routers, which guided the choice.
+
+| Queries | Mean | p99 | Worst p99 |
+|---|---|---|---|
+| Every 30 s, as before | 1.127 | 1.162 | 1.42 |
+| ... also while served below 60% of the link | 1.125 | 1.157 | 1.44 |
+| ... and every 5 s, and the candidate gets no requests before its turn | 1.146 | 1.122 | 1.21 |
+| ... and every 5 s, and only a router with room is accepted | 1.139 | 1.135 | 1.21 |
+| ... and every 5 s if the service takes 15 s | 1.133 | 1.117 | 1.21 |
+| ... **and if the whole wait is also at most twice the service** | 1.129 | 1.128 | 1.19 |
+
+Both guesses about why queries cost the mean were wrong: neither the bytes that a candidate delivers nor the moves to earlier deadlines explain it. The third face also changes the console's weight in the
+other routers' models, which was not tested. So the last two conditions are fitted, not derived.
+
+## The median of short crowds
+
+On 40 seeds, the bytes that lie in unfinished fetches cost 5.0% before a console's first wait, 2.4% between its waits, and 3.2% in a last turn below its link's rate. Nothing tried on 23 seeds beat their noise of about 0.003:
+
+| Change | Mean |
+|---|---|
+| None | 1.112 |
+| Declare after 6 samples of the link instead of 16 | 1.107, and 1.109 on a later build |
+| ... and before the first generation | 1.109 |
+| A load of 1.0 | 1.114 |
+| A served console's deadline counts 0.85 instead of 0.6 | 1.110 |
 
 ## Faults that a tester found
 

@@ -104,7 +104,7 @@ void AdmissionController::update_noise(bool is_congested) {
   // The two periods must not include the start of the crowd or the end of an attempt.
   if (congested_count_ < 3 * kSamplesPerPeriod) return;
   const double previous_rate = goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
-  // The peak exceeds the mean by about twice the typical difference.
+  // The tolerances must cover most differences, so the noise is twice their mean.
   const double variation =
       std::abs(goodputs_.get_mean() - previous_rate) / std::max(goodputs_.get_mean(), previous_rate);
   noise_ = std::lerp(noise_, 2 * variation, kSampleSeconds / kNoiseMemorySeconds);
