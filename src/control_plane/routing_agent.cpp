@@ -181,7 +181,11 @@ class RoutingAgent::Implementation final : public FaceListener {
       ++invalid_message_count_;
       return;
     }
+    const FaceInfo* face = faces_->find_face(face_id);
+    const bool is_direct =
+        face != nullptr && face->remote_role == Role::kPublisher && query.return_path.empty();
     delegate_->handle_vote_request(std::get<std::string>(query.key), *query.vote_request,
+                                   is_direct ? face : nullptr,
                                    [this, face_id, query](const VoteResult& result) {
                                      queries_.send_vote_answer(face_id, query, result);
                                    });

@@ -34,9 +34,10 @@ class RoutingDelegate {
   virtual void handle_reported_record(const RecordPointer& /*record*/) {}
 
   /// A publisher has sent a request to this origin. `send_result` may run later, while the agent exists. The
-  /// answer also carries the origin's entries for `name` at that time.
+  /// answer also carries the origin's entries for `name` at that time. `publisher` is nullptr unless the
+  /// request has come directly from one.
   virtual void handle_vote_request(const std::string& /*name*/, const VoteRequest& /*request*/,
-                                   const VoteResultSender& /*send_result*/) {}
+                                   const FaceInfo* /*publisher*/, const VoteResultSender& /*send_result*/) {}
 
   /// An origin has answered RoutingAgent::send_query(). The catalog already has the answer's entries.
   virtual void handle_vote_answer(const CatalogAnswer& /*answer*/) {}

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "content/migrated_records.hpp"
+#include "origin/audit_log.hpp"
 #include "origin/executor_queues.hpp"
 
 namespace rankcast {
@@ -64,6 +65,7 @@ void Inventory::add_record(const RecordPointer& record) {
     return *other == *record || supersedes(*other, *record);
   };
   if (std::ranges::any_of(list_records(record->get_name()), covers_record)) return;
+  log_stored_change(*record);
   const bool is_complete =
       record->get_manifest() != nullptr && has_generations(*record->get_manifest(), &Entry::is_complete);
   if (Entry* entry = insert_record(record)) entry->is_complete = is_complete;

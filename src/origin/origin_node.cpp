@@ -4,6 +4,7 @@
 
 #include "discovery/discovery_agent.hpp"
 #include "origin/acceptor.hpp"
+#include "origin/audit_log.hpp"
 #include "origin/publication_gate.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
@@ -90,7 +91,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
 
   void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
 
-  void handle_vote_request(const std::string& name, const VoteRequest& request,
+  void handle_vote_request(const std::string& name, const VoteRequest& request, const FaceInfo* publisher,
                            const VoteResultSender& send_result) override {
     if (const auto* key_request = std::get_if<KeyRequest>(&request)) {
       send_result(escrow_.answer_request(name, *key_request));
@@ -101,7 +102,10 @@ class OriginNode::Implementation final : public RoutingDelegate,
       switches_.handle_request(commit->record, send_result);
     } else {
       has_new_vote_request_ = true;
-      acceptor_.handle_request(name, request, send_result);
+      acceptor_.handle_request(name, request,
+                               commit != nullptr && publisher != nullptr
+                                   ? commit_log_.log_when_granted(*publisher, commit->record, send_result)
+                                   : send_result);
     }
   }
 
@@ -230,6 +234,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   RecoveryService recovery_;
   PublishService publish_service_;
   GenerationServer server_;
+  CommitLog commit_log_;
   bool may_have_orphans_ = store_.get_record_files().has_unverified_content();
   bool has_new_vote_request_ = false;
   TimePoint poll_time_;

@@ -1,5 +1,8 @@
 #include "origin/publish_service.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "origin/audit_log.hpp"
 #include "origin/executor_queues.hpp"
 
 namespace rankcast {
@@ -61,7 +64,12 @@ void PublishService::handle_message(TimePoint now, FaceId face_id, MessageChanne
   } else if (const auto* revocation = std::get_if<NodeRevocation>(request)) {
     revocations_->revoke_node(*revocation, send_result);
   } else if (const auto* scheduled = std::get_if<ScheduledSwitch>(request)) {
-    switches_->schedule_switch(now, scheduled->record, send_result);
+    const std::string line =
+        describe_request(*faces_->find_face(face_id), scheduled->record) + " at its release";
+    switches_->schedule_switch(now, scheduled->record, [line, send_result](const Result<>& switch_result) {
+      if (switch_result) spdlog::info("{}", line);
+      send_result(switch_result);
+    });
   } else if (const auto* history = std::get_if<HistoryRequest>(request)) {
     send_history(face_id, history->channel_name);
     send_result({});
