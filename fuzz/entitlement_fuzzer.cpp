@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     RANKCAST_ASSERT(parse_token_message(encode_token_message(*message)) == message);
   if (const auto token = parse_token(bytes)) {
     RANKCAST_ASSERT(parse_token_text(format_token_text(*token)) == *token);
-    std::ignore = has_valid_signature(*token);
+    std::ignore = TokenVerifier().has_valid_signature(*token);
+    std::ignore = RsaVerifier(token->delegated_key).is_signature_valid(bytes, token->delegated_signature);
     std::ignore = ExchangeKey(Digest{}).derive_shared_secret(token->console_key);
   }
   std::ignore = parse_token_text(text);

@@ -38,7 +38,7 @@ void run_show(const std::filesystem::path& path) {
                            {"expires", format_timestamp(token.expiry_time)},
                            {"console", format_console_public_key(token.console_key)},
                            {"issuer key", format_hex(token.issuer_key.bytes)},
-                           {"signature", has_valid_signature(token) ? "valid" : "invalid"}}));
+                           {"signature", TokenVerifier().has_valid_signature(token) ? "valid" : "invalid"}}));
 }
 
 }  // namespace

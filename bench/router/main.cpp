@@ -60,15 +60,22 @@ pid_t read_process_id(const std::string& path) {
 }
 
 /// Each console has its own key and token, so the router can reuse no verification.
-std::vector<std::shared_ptr<Credentials>> issue_credentials(const std::string& issuer_key_path,
-                                                            size_t count) {
-  const IssuerKey issuer_key(load_private_key(issuer_key_path).value());
+std::vector<std::shared_ptr<Credentials>> issue_credentials(const std::string& issuer_key_path, size_t count,
+                                                            size_t thread_count) {
+  const IssuerKey issuer_key(load_private_key(issuer_key_path).value(), TokenSigning::kDelegated);
   std::vector<std::shared_ptr<Credentials>> credentials(count);
-  for (auto& item : credentials) {
+  const auto issue_token = [&](std::shared_ptr<Credentials>& item) {
     item = std::make_shared<Credentials>(ConsoleKey{generate_random_seed()});
     item->finish_renewal(
         issuer_key.issue_token("/", item->get_public_key(), get_unix_timestamp() + (1h / 1us)));
+  };
+  std::vector<std::jthread> threads;
+  for (size_t first_index = 0; first_index < thread_count; ++first_index) {
+    threads.emplace_back([&, first_index] {
+      for (size_t index = first_index; index < count; index += thread_count) issue_token(credentials[index]);
+    });
   }
+  threads.clear();
   return credentials;
 }
 
@@ -190,7 +197,8 @@ int main(int argument_count, char** arguments) {
     options.router_identity =
         rankcast::load_self_enrolled_identity(network_key_path, rankcast::Role::kRouter).value();
   if (!issuer_key_path.empty())
-    options.credentials = rankcast::issue_credentials(issuer_key_path, options.client_count);
+    options.credentials =
+        rankcast::issue_credentials(issuer_key_path, options.client_count, options.thread_count);
   rankcast::reserve_descriptors(options.client_count * 2);
   const auto catalog = rankcast::load_catalog(options, names, key_path, pattern_path);
   const nlohmann::json report = rankcast::run_load(

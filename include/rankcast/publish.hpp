@@ -144,7 +144,8 @@ class Publisher {
 /// Issues the tokens of a restricted prefix, for a login service. It needs no network, and is thread-safe.
 class TokenIssuer {
  public:
-  /// Reads the issuer.key of `rankcast keygen --restrict`. Throws Exception.
+  /// Reads the issuer.key of `rankcast keygen --restrict`. It takes about 0.1 s, so keep the object. Throws
+  /// Exception.
   explicit TokenIssuer(const std::filesystem::path& issuer_key_path);
 
   /// Returns a token for the names under `name_prefix`. Only the console that has sent `console_public_key`

@@ -125,7 +125,7 @@ typedef struct rankcast_queue rankcast_queue;
 
 /* The sizes of buffers for a token and for a console's secret or public key, with the final null character.
  */
-#define RANKCAST_TOKEN_SIZE 2048
+#define RANKCAST_TOKEN_SIZE 4096
 #define RANKCAST_CONSOLE_KEY_SIZE 128
 
 /* Initialize it with RANKCAST_OPTIONS_INITIALIZER. A zero field selects the default. */

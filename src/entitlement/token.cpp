@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint8_t kTokenVersion = 1;
 
+/// Each process of a login service has one. An entry takes about 2 kB.
+constexpr size_t kMaxDelegatedKeys = 4096;
+
 // The tags keep a console's secret from being sent in place of its public key.
 constexpr std::string_view kTokenTag = "rankcast-token-";
 constexpr std::string_view kConsoleKeyTag = "rankcast-console-secret-";
@@ -29,6 +32,19 @@ Bytes encode_signed_message(const Token& token) {
   writer.write_string("rankcast token");
   write_signed_fields(writer, token);
   return bytes;
+}
+
+Bytes encode_delegation(ByteSpan delegated_key) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_string("rankcast token key");
+  writer.write_bytes(delegated_key);
+  return bytes;
+}
+
+Bytes read_byte_string(ByteReader& reader) {
+  const ByteSpan bytes = reader.read_sized_bytes();
+  return {bytes.begin(), bytes.end()};
 }
 
 std::string format_tagged_hex(std::string_view tag, ByteSpan bytes) {
@@ -56,6 +72,8 @@ Bytes encode_token(const Token& token) {
   ByteWriter writer(bytes);
   write_signed_fields(writer, token);
   writer.write_bytes(token.signature);
+  writer.write_sized_bytes(token.delegated_key);
+  writer.write_sized_bytes(token.delegated_signature);
   return bytes;
 }
 
@@ -67,13 +85,25 @@ std::optional<Token> parse_token(ByteSpan bytes) {
               .console_key = {reader.read_array<kKeyBytes>()},
               .sealed_content_key = reader.read_array<kSealedKeyBytes>(),
               .issuer_key = {reader.read_array<kKeyBytes>()},
-              .signature = reader.read_array<kSignatureBytes>()};
+              .signature = reader.read_array<kSignatureBytes>(),
+              .delegated_key = read_byte_string(reader),
+              .delegated_signature = read_byte_string(reader)};
   if (!is_name_prefix(token.name_prefix)) return std::nullopt;
   return reader.accept_if_complete(std::move(token));
 }
 
-bool has_valid_signature(const Token& token) {
-  return is_signature_valid(token.issuer_key, encode_signed_message(token), token.signature);
+bool TokenVerifier::has_valid_signature(const Token& token) {
+  const Bytes message = encode_signed_message(token);
+  if (token.delegated_key.empty()) return is_signature_valid(token.issuer_key, message, token.signature);
+  const std::pair delegation(token.issuer_key, token.delegated_key);
+  auto entry = delegated_keys_.find(delegation);
+  if (entry == delegated_keys_.end()) {
+    if (!is_signature_valid(token.issuer_key, encode_delegation(token.delegated_key), token.signature))
+      return false;
+    if (delegated_keys_.size() == kMaxDelegatedKeys) delegated_keys_.clear();
+    entry = delegated_keys_.emplace(delegation, RsaVerifier(token.delegated_key)).first;
+  }
+  return entry->second.is_signature_valid(message, token.delegated_signature);
 }
 
 std::string format_token_text(const Token& token) {
@@ -102,9 +132,11 @@ Result<SealingKey> parse_console_public_key(std::string_view text) {
   return parse_tagged_key<SealingKey>(kConsolePublicKeyTag, text, "a console's public key");
 }
 
-IssuerKey::IssuerKey(const PrivateKey& private_key)
-    : signer_(private_key),
-      root_key_{compute_hmac(private_key.bytes, as_byte_span("rankcast content key"))} {}
+IssuerKey::IssuerKey(const PrivateKey& private_key, TokenSigning signing)
+    : signer_(private_key), root_key_{compute_hmac(private_key.bytes, as_byte_span("rankcast content key"))} {
+  if (signing == TokenSigning::kDelegated)
+    delegate_signature_ = signer_.sign_message(encode_delegation(delegate_.emplace().get_public_key()));
+}
 
 Result<Token> IssuerKey::issue_token(const std::string& name_prefix, const SealingKey& console_key,
                                      uint64_t expiry_time) const {
@@ -112,7 +144,13 @@ Result<Token> IssuerKey::issue_token(const std::string& name_prefix, const Seali
   if (!sealed_key)
     return make_error(ErrorCode::kInvalidArgument, "the console's public key is not a valid X25519 key");
   Token token{name_prefix, expiry_time, console_key, *sealed_key, signer_.get_public_key()};
-  token.signature = signer_.sign_message(encode_signed_message(token));
+  if (delegate_) {
+    token.signature = delegate_signature_;
+    token.delegated_key = delegate_->get_public_key();
+    token.delegated_signature = delegate_->sign_message(encode_signed_message(token));
+  } else {
+    token.signature = signer_.sign_message(encode_signed_message(token));
+  }
   return token;
 }
 

@@ -3,8 +3,11 @@
 // kInvalidArgument and never quote the input.
 #pragma once
 
+#include <map>
+
 #include "base/time.hpp"
 #include "content/sealed_key.hpp"
+#include "entitlement/rsa_key.hpp"
 
 namespace rankcast {
 
@@ -20,7 +23,9 @@ struct Token {
   SealingKey console_key;
   SealedKey sealed_content_key{};  ///< The key of `name_prefix`; see derive_name_key().
   PublicKey issuer_key;
-  Signature signature{};
+  Signature signature{};  ///< Of `delegated_key`, or of the fields above if that is empty.
+  Bytes delegated_key;    ///< An RSA key, which has signed those fields instead.
+  Bytes delegated_signature;
   bool operator==(const Token&) const = default;
 };
 
@@ -29,7 +34,15 @@ inline constexpr Duration kMaxTokenLifetime = 24h * 366;
 
 Bytes encode_token(const Token& token);
 std::optional<Token> parse_token(ByteSpan bytes);
-bool has_valid_signature(const Token& token);
+
+/// Checks the signatures of tokens against their embedded issuer key. It verifies each delegated key once.
+class TokenVerifier {
+ public:
+  bool has_valid_signature(const Token& token);
+
+ private:
+  std::map<std::pair<PublicKey, Bytes>, RsaVerifier> delegated_keys_;
+};
 
 std::string format_token_text(const Token& token);
 Result<Token> parse_token_text(std::string_view text);
@@ -40,10 +53,17 @@ Result<ConsoleKey> parse_console_key(std::string_view text);
 std::string format_console_public_key(const SealingKey& key);
 Result<SealingKey> parse_console_public_key(std::string_view text);
 
+enum class TokenSigning : uint8_t {
+  kDirect,
+
+  /// For a process that issues many tokens. It costs 0.1 s once, and halves a router's time for each token.
+  kDelegated,
+};
+
 /// The secret of a login service. It is thread-safe.
 class IssuerKey {
  public:
-  explicit IssuerKey(const PrivateKey& private_key);
+  explicit IssuerKey(const PrivateKey& private_key, TokenSigning signing = TokenSigning::kDirect);
 
   /// `name_prefix` is a result of parse_name_prefix(). Fails if `console_key` is a point of low order.
   [[nodiscard]] Result<Token> issue_token(const std::string& name_prefix, const SealingKey& console_key,
@@ -59,6 +79,8 @@ class IssuerKey {
  private:
   Signer signer_;
   ReleaseKey root_key_;
+  std::optional<RsaSigner> delegate_;
+  Signature delegate_signature_{};
 };
 
 }  // namespace rankcast

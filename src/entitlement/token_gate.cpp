@@ -112,11 +112,12 @@ TokenStatus TokenGate::verify_token(const Token& token, const TokenProof& proof,
   if (!secret ||
       !is_equal_constant_time(proof.mac, compute_proof_mac(hmac_, *secret, proof.nonce, proof.token)))
     return TokenStatus::kWrongConsole;
-  return has_valid_signature(token) ? TokenStatus::kAccepted : TokenStatus::kInvalid;
+  return verifier_.has_valid_signature(token) ? TokenStatus::kAccepted : TokenStatus::kInvalid;
 }
 
 void TokenGate::send_message(FaceId face_id, const TokenMessage& message) {
-  faces_->send_message(face_id, MessageChannel::kEntitlement, encode_token_message(message));
+  faces_->send_message(face_id, MessageChannel::kEntitlement, encode_token_message(message),
+                       MessageUrgency::kRoutine);
 }
 
 void TokenGate::collect_metrics(MetricList& metrics) const {

@@ -69,6 +69,7 @@ class TokenGate final : private FaceListener {
   AccessObserver* observer_;
   SecureRandom random_;
   HmacContext hmac_;
+  TokenVerifier verifier_;
   std::optional<ExchangeKey> server_key_;  ///< Created for the first challenge.
   std::unordered_map<FaceId, Client> clients_;
   std::vector<RateLimiter> failure_limiters_;  ///< Indexed by a keyed hash of the address.

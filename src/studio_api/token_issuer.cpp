@@ -11,7 +11,8 @@ struct TokenIssuer::Key : IssuerKey {
 };
 
 TokenIssuer::TokenIssuer(const std::filesystem::path& issuer_key_path)
-    : key_(std::make_shared<Key>(client::unwrap_result(load_private_key(issuer_key_path)))) {}
+    : key_(std::make_shared<Key>(client::unwrap_result(load_private_key(issuer_key_path)),
+                                 TokenSigning::kDelegated)) {}
 
 std::string TokenIssuer::issue_token(const std::string& name_prefix, const std::string& console_public_key,
                                      std::chrono::duration<double> lifetime) const {

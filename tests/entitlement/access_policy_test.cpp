@@ -94,6 +94,37 @@ TEST(RestrictionTest, EveryChangedCharacterIsAnErrorOrHasNoEffect) {
   EXPECT_FALSE(TrustStore().add_keys_pem(text, "/other"));
 }
 
+TEST(TokenTest, EveryChangedByteInvalidatesIt) {
+  for (const TokenSigning signing : {TokenSigning::kDirect, TokenSigning::kDelegated}) {
+    const Token token =
+        IssuerKey(kPaidIssuer, signing).issue_token("/paid", derive_sealing_key({7}), 1).value();
+    TokenVerifier warm_verifier;
+    ASSERT_TRUE(warm_verifier.has_valid_signature(token));
+    const Bytes bytes = encode_token(token);
+    ASSERT_EQ(parse_token(bytes), token);
+    for (size_t index = 0; index < bytes.size(); ++index) {
+      Bytes changed_bytes = bytes;
+      changed_bytes[index] ^= 1;
+      const std::optional<Token> changed = parse_token(changed_bytes);
+      if (!changed) continue;
+      EXPECT_FALSE(TokenVerifier().has_valid_signature(*changed)) << index;
+      // The issuer's signature of a known delegated key is not verified again.
+      if (changed->signature == token.signature) {
+        EXPECT_FALSE(warm_verifier.has_valid_signature(*changed)) << index;
+      }
+    }
+  }
+}
+
+TEST(TokenTest, DelegatedKeyOfOneIssuerCannotSignForAnother) {
+  TokenVerifier verifier;
+  Token token =
+      IssuerKey(kQaIssuer, TokenSigning::kDelegated).issue_token("/", derive_sealing_key({7}), 1).value();
+  ASSERT_TRUE(verifier.has_valid_signature(token));
+  token.issuer_key = derive_public_key(kPaidIssuer);
+  EXPECT_FALSE(verifier.has_valid_signature(token));
+}
+
 TEST(CredentialsTest, TokenGivesItsConsoleTheKeysBelowItsPrefix) {
   const IssuerKey issuer_key(kPaidIssuer);
   Credentials credentials(ConsoleKey{{7}});
