@@ -19,17 +19,17 @@ def test_origins_log_the_identity_and_the_key_of_each_change(network):
                       ["release", content.name]):
         run_rankcast(*arguments, *repeat_option("--origin", origins), "--key", network.keys.private_key,
                      "--identity", identity)
+    expected_changes = {"publish /game/1 under embargo", "release /game/1",
+                        "channel-set /game/stable to /game/1"}
     for origin in origins:
-        wait_until(lambda: "channel-set /game/stable to /game/1" in list_changes(origin, r"key \w{64}"),
-                   "the switch")
+        wait_until(lambda: expected_changes <= set(list_changes(origin, r"key \w{64}")), "the switch")
     network.run_unpublish(content, "--force")
     for origin in origins:
-        assert {"publish /game/1 under embargo", "release /game/1", "unpublish /game/1"} <= set(
-            list_changes(origin, r"key \w{64}"))
+        assert "unpublish /game/1" in list_changes(origin, r"key \w{64}")
         changes = list_changes(origin, r"identity build-7 at 127\.0\.0\.1:\d+")
         assert "publish /game/1 under embargo" in changes and "unpublish /game/1" not in changes
-    assert any("channel-set /game/stable to /game/1 at its release" in list_changes(origin, "identity build-7 .*")
-               for origin in origins)
+    assert any("channel-set /game/stable to /game/1 at its release"
+               in list_changes(origin, r"identity build-7 at \S+") for origin in origins)
 
     line_count = origins[0].read_stderr().count("audit:")
     origins[0].terminate()
