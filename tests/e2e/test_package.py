@@ -132,7 +132,8 @@ def test_client_library_is_self_contained(prefix):
 
 
 def test_debian_package_has_no_lintian_error(package_paths):
-    run_command("lintian", "--allow-root", "--fail-on", "error", package_paths["deb"])
+    run_command("lintian", "--allow-root", "--fail-on", "error", package_paths["deb"],
+                timeout_s=BUILD_TIMEOUT_S)
 
 
 @pytest.mark.parametrize("prefix", ["deb"], indirect=True)

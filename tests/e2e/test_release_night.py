@@ -7,9 +7,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Content, run_command, wait_until
-from test_rollout import LIVE_CHANNEL, Runbook, run_survey, upgrade_fleet
+from harness.guides import LIVE_CHANNEL, NEXT_CHANNEL, open_fleet_guide, open_release_guide, upgrade_fleet
+from test_rollout import run_survey
 
-NEXT_CHANNEL = "/cilverne/starfall/next"
 OLD_NAME, NEW_NAME = "/cilverne/starfall/1.9", "/cilverne/starfall/2.0"
 BUILD_BYTES = 2_000_000
 CACHE_SIZE = "10MiB"  # It holds both builds only after it has evicted the idle content.
@@ -88,20 +88,21 @@ def count_warm_routers(network, name):
     return wait_until(find_complete_total, "an answer of each router")["warm_router_count"]
 
 
-def upgrade_beside_running_fetches(network, routers, runbook, consoles):
+def upgrade_beside_running_fetches(network, routers, fleet_guide, consoles):
     for origin in network.origins:
         origin.terminate()
         origin.restart()
         wait_until(origin.is_ready, "the upgraded origin")
     fetches = {console: console.start_fetch(LIVE_CHANNEL, "--rate-limit", "2Mbit/s") for console in consoles}
-    upgrade_fleet(network, routers, runbook)
+    upgrade_fleet(network, routers, fleet_guide)
     for console, fetch in fetches.items():
         assert console.finish_installation(fetch)["name"] == OLD_NAME
 
 
 def test_runbook_with_full_caches_and_working_consoles(network):
     routers = start_routers(network)
-    runbook = Runbook(network, routers)
+    runbook = open_release_guide(network, routers)
+    fleet_guide = open_fleet_guide(network, routers, runbook)
     builds = {OLD_NAME: os.urandom(BUILD_BYTES)}
     builds[NEW_NAME] = builds[OLD_NAME][:BUILD_BYTES // 4] + os.urandom(2 * BUILD_BYTES)
     build_path = network.directory / "build" / "game.pak"
@@ -115,10 +116,8 @@ def test_runbook_with_full_caches_and_working_consoles(network):
     for router in [routers["edge-1"]] * 3:  # Repeated hits make a cache keep the content.
         network.fetch_content(idle_content, [router])
     build_path.write_bytes(builds[OLD_NAME])
-    run_command(*runbook.make_command('rankcast publish build/ $old --product starfall --component game '
-                                      '"${studio[@]}"\n'
-                                      'rankcast channel set $live $old "${studio[@]}"\n'
-                                      'rankcast prefetch $old --all "${network[@]}"'))
+    runbook.run_step("Publish the first version")
+    run_command(*runbook.make_command('rankcast prefetch $old --all "${network[@]}"'))
     launchers = create_consoles()
     assert {launcher.install_live_version() for launcher in launchers} == {OLD_NAME}
     build_path.write_bytes(builds[NEW_NAME])
@@ -146,11 +145,11 @@ def test_runbook_with_full_caches_and_working_consoles(network):
         wait_until(lambda: launchers[0].install_live_version() == NEW_NAME, "the scheduled switch")
         assert wait_for_installations() == {NEW_NAME}
         assert runbook.run_step("Watch").startswith(f"{LIVE_CHANNEL}: ")
-        assert runbook.run_step("Diagnose a slow region").endswith("\nok\n")
+        assert fleet_guide.run_step("Diagnosing a slow region").endswith("\nok\n")
 
         runbook.run_step("Roll back")
         assert {launcher.install_live_version() for launcher in launchers} == {OLD_NAME}
-        upgrade_beside_running_fetches(network, routers, runbook, create_consoles())
+        upgrade_beside_running_fetches(network, routers, fleet_guide, create_consoles())
         assert wait_for_installations() == {OLD_NAME}
     assert count_warm_routers(network, LIVE_CHANNEL) == 3
-    assert runbook.steps == {}
+    assert set(runbook.steps) == {"Add an expansion", "Preview an update", "Replace a staged build"}
