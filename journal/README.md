@@ -87,6 +87,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Long bursts and shared wake-ups for a crowd](crowd-bursts.md)
 - [A saturated worker](saturation.md)
 - [A storm of handshakes](handshake-storm.md)
+- [Pauses of a worker](worker-pauses.md)
+- [One router against its targets](router-targets.md)
 - [Serving child routers from several threads](send-threads.md)
 - [Router speed](router-speed.md)
 - [The cost of contended consoles](contended-router-cost.md)

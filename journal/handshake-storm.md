@@ -1,6 +1,6 @@
 # A storm of handshakes
 
-The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **Both are missed.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
+The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **The first is met with a filter for Hellos, and the second only on average over the storm.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
 The busiest router of a release gets a few new consoles per second. After a restart it gets up to 3,300 at once, but those send sparse Hellos.
 
 ## Profile
@@ -16,10 +16,34 @@ A handshake now receives 42 packets, of which 25 are duplicate Hellos, and sends
 
 With 8 workers on idle Zen 3 cores, 3 runs, the storm still saturates all of them: p99 is 0.24 to 0.32 s, and transfers of 35 Gbit/s fall to 16 to 20 in the worst second.
 
-## What stands in the way
+## Shedding Hellos
 
 A console sends a Hello every 1.5 ms until the first reply, so that a small fetch outlasts a loss burst of 75 packets within its factor of 2. It knows neither the size of its fetch
-nor the router's load by then. And a late reply causes more Hellos, so saturation sustains itself. Considered and not built:
+nor the router's load by then. And a late reply causes more Hellos, so saturation sustains itself. Fewer Hellos would trade a promise for a load that the main job does not have.
 
-- **Fewer Hellos** would trade a promise for a load that the main job does not have.
-- **A socket filter** that drops most Hellos at random under load would save `recvmmsg`, about a quarter. It cannot tell a first Hello from a copy, so it would delay the consoles that reconnect.
+Real processes, 8 workers on idle cores without GFNI, two runs each. Transfers have 35 Gbit/s before the storm. The prototypes were switched by environment variables.
+
+| Variant | p99 of the handshakes, s | Transfers in the storm's two seconds, Gbit/s | Cores for the storm alone, one run |
+|---|---|---|---|
+| Unchanged | 0.22, 0.20 | 27 and 19; 29 and 23 | 4.46 |
+| `MALLOC_TOP_PAD_` of 32 MiB, which saves one `mprotect` per console | 0.24, 0.22 | 29 and 21; 30 and 22 | 4.36 |
+| ... with a socket filter that drops 3 of 4 Hellos, and no series of repeats above a load of 50% | 0.076, 0.077 | 34 and 30; 33 and 30 | 4.02 |
+
+| Each by itself, on a busy Zen 5 machine | Cores for 2,500 handshakes per second and worker | Kept |
+|---|---|---|
+| No series, one worker, 2 runs | 0.53 to 0.50 | Only during a storm, since it costs small fetches their repeats |
+| The final filter with that rule, one worker, 2 runs | 0.46 to 0.40; p99 rises from 0.064 to 0.075 s | Yes |
+| The padded heap, two workers, 3 runs | 1.04 to 0.97 | No: it keeps freed memory, and gained nothing on 8 workers |
+| Huge pages for the heap, one worker, 3 runs | 0.51 in both | No |
+
+We had rejected the filter, because it cannot tell a first Hello from a copy, and had estimated its gain from the CPU time of an unsaturated worker. That gain is indeed only 10%.
+What matters is that a worker which falls behind gets three times the copies, and the filter cuts that feedback to a quarter.
+
+`HelloSampler` chooses the fraction from the rate of Hellos, and always passes 12,000 per second and worker. That bounds the delay of consoles that reconnect with sparse Hellos.
+It needs no state of the face table, and never drops the Hellos of nodes. The kernel counts its drops as those of a full buffer.
+
+## What stands in the way
+
+A handshake with its name still costs about 200 µs, so the storm needs 4 of the 8 cores, and transfers of 35 Gbit/s need nearly as many. Half of that time is in the kernel, for about 30 packets.
+On loopback, the filter runs on the load generator's cores. With a network card it runs in the router's interrupts, where a dropped packet still costs its reception.
+The load generator needs 10 to 14 cores for the storm. A first run on a fresh virtual machine, whose host withheld a third of the CPU time, was invalid.

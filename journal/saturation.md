@@ -64,9 +64,21 @@ Considered and not built:
 - **Backdated timestamps** at the start of a burst would hide the gap from the old sampler, but corrupt either its link rate or its jitter.
 - **Timestamps of the due time** would make the CPU an honest queue for congestion control. But consoles would then lower their rates, and with them their bursts.
 
-## Eight workers, idle machine, 3 runs
+## Eight workers without ordered service
 
-[performance.md](../docs/performance.md#router) has the table. The `release` case went from 5.0 to 7.0 Gbit/s per core, wire from 1.41 to 1.08, and p1 from 0.10 to 0.86.
+Three runs on an idle machine, before the [long bursts of a crowd](crowd-bursts.md). [router-targets.md](router-targets.md) has later runs with ordered service.
+
+| Case | Gbit/s | Per core | Wire | p1 | The same for 0.4.0 |
+|---|---|---|---|---|---|
+| `release-equal` | 40.7 | 6.4 (5.8-7.1), in 9 later runs | 1.08 | 0.67-0.88 | 39.6, 5.0, 1.31-1.44, 0.10 |
+| ... from an empty cache, after 8 s | 40.7 | 7.0 (6.9-7.2) | 1.08 | 0.87-0.89 | 39.7, 5.0, 1.23-1.44, 0.06-0.14 |
+| ... with memory for half of the content | 40.0 | 5.4 (5.3-5.6) | 1.08-1.09 | 0.29-0.40 | |
+| ... without a port | 70 (70-72) | 8.7 | 1.08 | 0.31-0.35 | 68 (66-73), 8.5, 1.08, 0.42-0.44 |
+| ... with 30,000 consoles | 59 (56-64) | 7.3 | 1.08 | 0.02-0.08 | 62 (61-63), 7.8, 1.08, 0.25-0.32 |
+| `shared-overload` with 30,000 | 34 of 36 | 4.3 | 1.14 | 0.27-0.41 | |
+| `children` | 64 (63-75) | 8.7 | 1.05 | 0.57-0.73 | 14 (14-15), on one thread |
+
+The `release` case went from 5.0 to 7.0 Gbit/s per core, wire from 1.41 to 1.08, and p1 from 0.10 to 0.86.
 
 **What got worse.** Without a port, p1 fell from 0.43 to 0.33, and with 30,000 consoles from 0.32 to 0.02, with silent faces. A round then lasts over 200 ms. We think that a console
 that suspects loss allows only pairs, and measures too little ever to change its mind. `kMinTurnRatePps` now lets a turn carry 100 packets per second of waiting.
@@ -94,7 +106,7 @@ The third row is a ratchet. Each dip lowered the capacity, and served consoles g
 With the last rule, 3,750 consoles keep the rate of 412, no face goes silent, and wire is 1.07. They need 10 s to reach it. Eight workers with 30,000 consoles were not measured again.
 
 **Pauses.** One worker updates the schedule for all. With 30,000 consoles, that took 48 to 57 ms per round and up to 84 ms, 60% of it in walks of a `std::map`. A sorted array takes 23 to 25 ms and up to 30,
-and under 2 ms with 3,300 (the scheduler alone, on a busy machine). The goal of 10 ms thus holds up to about 10,000 consoles. Beyond that, waiting consoles must leave the update, or it needs its own thread.
+and under 2 ms with 3,300 (the scheduler alone, on a busy machine). The update has [since got its own thread](worker-pauses.md).
 
 **A real quota.** With 1.5 CPUs, `--threads auto` started two workers. With 0.5, one worker served 9.5 Gbit/s in order and used all of the quota. It reported itself busy in 2 of 3 samples.
 

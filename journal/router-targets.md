@@ -1,0 +1,53 @@
+# One router against its targets
+
+The targets are those of the [next release](next-target.md): 3,300 consoles, 40 Gbit/s and 8 cores. Figures are from `bench/router/run` on real processes and loopback, with system time, and every slice compared.
+Two idle virtual machines with 32 AMD EPYC cores without GFNI ran them: A had `5b8efa68` and 3 GB of content, and B had `62beab6e` and 1.5 GB. B was about 15% slower per core. **Each figure is one run unless it lists several.**
+
+| Target | Measured | Verdict |
+|---|---|---|
+| 40 Gbit/s to 3,300 consoles, 3% over TCP, at 1.10 bytes per byte | Behind a port of 44 Gbit/s (A): 39.7 at 1.078, on 3.5 cores. Behind 46 (B): 42.7 at 1.076, on 4.4 cores | Met if the port has room. Headers and loss leave 40.8 of 44, and ordered service used 95 to 97% of that |
+| ... with three patches, half of them on disk | A: 38.7 on 4.6 cores | As above |
+| ... 10 to 15 s after a crash and restart with an empty cache | A: 39.2. B: 40.8, and 38.2 in the worst second | As above |
+| ... the same with the disk tier | A: 39.3. B: 42.1, and 41.1 in the worst second | As above |
+| 8 Gbit/s per core from memory | A: 11.3 and 12.5. B: 9.7 and 11.7. With the disk tier, 8.3 to 10.1 | Met. That is 750 to 970 ns per slice, beside a [roofline](router-profile.md#the-busiest-router-of-a-release) of 620 |
+| Twice nginx per CPU | 1.9 to 2.8 times in [three earlier runs](router-profile.md#with-ordered-service-and-beside-nginx) | Not measured again |
+| 90% of the peak at 3 times the CPU capacity, at 1.12 | A, with 251 Gbit/s offered: 78.7 at 1.080. The best rate of 8 workers there was 80.3 | Met |
+| ... with 30,000 faces | A: 80.3 at 1.082, with no silent face. B: 58.6 and 68.0 at 1.079, still rising after 25 s; its peak was not measured | Met on A. On B, about 70 would be the peak (extrapolated), so one run missed it |
+| 20,000 handshakes per second | See [handshake-storm.md](handshake-storm.md) | |
+| A parent sends 40 Gbit/s to 20 children | A: 60.5 and 62.8 on 7 cores, over lossless links | Met |
+| No pause over 10 ms | See [worker-pauses.md](worker-pauses.md) | |
+| A CPU quota sizes the threads, and is reported as the limit | Quotas of 0.5 and 1.5 CPUs gave 1 and 2 workers, on a busy machine | See below |
+
+## What these runs do not show
+
+- **The contents are small.** The three patches have 1.5 or 3 GB, so a cold cache fills within 3 s, and the virtual disk probably served reads from its host's memory. With 60 GB, a cold router is bound by its
+  [ingest of about 16 Gbit/s](cold-ingest.md#the-limits-of-each-thread) for 30 s, except for what consoles share.
+- **No fetch ends.** The consoles declare 20 GB and read for 25 s, so "no fetch fails" means here that no admitted console went without data or saw a silent router.
+- TCP consoles have a rate limit, but neither loss nor delay.
+
+## The limit of one process
+
+| Workers, on A | Gbit/s | Per core | Load generator's cores, and its late packets |
+|---|---|---|---|
+| 8 | 78.7 | 10.1 | 9.3; none |
+| 12 | 102 | 8.9 | 12.2; none |
+| 16 | 110 | 7.6 | 13.0 of 16; 9% |
+
+At 16 workers the generator is saturated too, so 110 Gbit/s is a lower bound. The cost per byte already rises by 13% from 8 to 12 workers, at the same burst length. We suspect memory bandwidth or shared physical cores,
+since router and generator together then use 24 of 32 virtual CPUs; the machine has no performance counters to confirm it.
+Child routers have a lower limit, because worker 0 runs all of their sessions: 40 children got only 44 Gbit/s from 16 workers.
+
+## One core, on A
+
+| Load | Rate per core | Beside |
+|---|---|---|
+| UDP consoles of 5 to 50 Mbit/s | 9.8 Gbit/s | |
+| The same over TCP and TLS | 4.1 Gbit/s | 2.4 times the cost of UDP; it was 6 times in 0.4.0 |
+| Reads from the disk tier, after the first of each slot | 12.1 Gbit/s | |
+| Objects of 16 KiB | 23,400 per second | nginx served 35,000 without loss, on another machine |
+| The same by name | 9,400 per second | Unchanged. Dropping the router's repeats under load gained only 6%, and was not kept |
+
+## The quota
+
+A router at its quota reported itself busy in only 11 of 15 samples under load. The report came from the load at the longest bursts, which ordered service holds near 90%, and a dip below 80% ended it.
+It now also compares the CPU time of the process with the quota. That gave 15 of 16 samples, in one run per quota.
