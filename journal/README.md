@@ -138,6 +138,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Assumptions about libraries](library-versions.md)
 - [The admin endpoint](admin-endpoint.md)
 - [Rollout surveys](rollout-surveys.md)
+- [Accounting for bytes and failures](accounting.md)
 
 ## The testbed and measurements
 

@@ -21,12 +21,13 @@ A face opens a connection every 0.25 s, because a kernel repeats a lost SYN only
 probes. A proxy is usually on the LAN, logs each request, and may lock an account after wrong passwords.
 
 The limit is in `ProxyClient`, below the race: an attempt that is not due fails at once, without a packet. The race and its simulations thus stay unchanged.
-In virtual time, 120 attempts in 30 s become 6 tunnels (`RacingAttemptsBackOffUntilTheRouterAnswers`). The cost is a return of up to 8 s after an outage.
+With real processes, a fetch with a wrong password opened 6 connections to tinyproxy in 30 s. The cost is a return of up to 8 s after an outage.
 
 ## Names that only the proxy resolves
 
 Endpoints are keyed by numeric address throughout. A router without one gets a placeholder in the discard-only prefix, which the TLS layer maps back to
 the name, as it already did for the server name. The alternative was a name in `NetworkPath`, which is copied for each packet.
+With a DNS server that never answers, a real fetch of 2 MB through tinyproxy took 1.1 s (one run).
 
 ## Details
 

@@ -32,6 +32,15 @@ json describe_fetches(const FetchSpeeds& fetches) {
           {"completed_speeds", describe_speeds(fetches.completed)}};
 }
 
+json describe_usage(const FetchUsage& usage) {
+  json failures = json::object();
+  for (size_t index = 0; index < kFailureCauseNames.size(); ++index)
+    failures[kFailureCauseNames[index]] = usage.failure_counts[index];
+  return {{"router_bytes", usage.bytes.from_routers},
+          {"mirror_bytes", usage.bytes.from_mirrors},
+          {"failed_fetches", failures}};
+}
+
 double get_cached_share(const RouterStatus& status) {
   if (!status.content_id) return 0;
   return status.size_bytes == 0
@@ -42,6 +51,7 @@ double get_cached_share(const RouterStatus& status) {
 json describe_router(const RouterReport& router) {
   const RouterStatus& status = router.status;
   json description = describe_fetches(status.fetches);
+  description.update(describe_usage(status.usage));
   description.update({{"router", router.node.get_label()},
                       {"address", router.node.address.to_string()},
                       {"content_id", status.content_id ? json(to_string(*status.content_id)) : json()},
@@ -63,18 +73,21 @@ json describe_router(const RouterReport& router) {
 
 json describe_total(const std::vector<RouterReport>& routers) {
   FetchSpeeds fetches;
+  FetchUsage usage;
   double share_sum = 0;
   size_t warm_count = 0;
   uint64_t backlog_bytes = 0;
   uint64_t max_backlog_seconds = 0;
   for (const RouterReport& router : routers) {
     fetches.add_speeds(router.status.primary_fetches);
+    usage.add_usage(router.status.usage);
     share_sum += get_cached_share(router.status);
     warm_count += get_cached_share(router.status) >= 1 ? 1 : 0;
     backlog_bytes += router.status.backlog_bytes;
     max_backlog_seconds = std::max(max_backlog_seconds, router.status.backlog_seconds);
   }
   json total = describe_fetches(fetches);
+  total.update(describe_usage(usage));
   total.update({{"router_count", routers.size()},
                 {"warm_router_count", warm_count},
                 {"backlog_bytes", backlog_bytes},
@@ -102,6 +115,17 @@ std::string format_seconds(const json& seconds) {
   return format_duration(from_seconds(std::min(seconds.get<double>(), to_seconds(999h))));
 }
 
+std::string format_usage(const json& total) {
+  std::vector<std::string> failures;
+  for (const auto& [cause, count] : total["failed_fetches"].items()) {
+    if (count > 0) failures.push_back(fmt::format("{} {}", count.dump(), cause));
+  }
+  return fmt::format("downloaded: {} from routers, {} from mirrors{}{}",
+                     format_size(total["router_bytes"].get<uint64_t>()),
+                     format_size(total["mirror_bytes"].get<uint64_t>()),
+                     failures.empty() ? "" : "\nfailed fetches: ", fmt::join(failures, ", "));
+}
+
 std::string format_total(const json& total) {
   std::vector<std::vector<std::string>> rows{{"FETCHES", "COUNT", "SPEED P10", "P50", "P90"}};
   for (const std::string phase : {"active", "completed"}) {
@@ -114,9 +138,9 @@ std::string format_total(const json& total) {
                                   : fmt::format("\nbacklog of all names: {}; expected end in {}",
                                                 format_size(total["backlog_bytes"].get<uint64_t>()),
                                                 format_seconds(total["expected_end_s"]));
-  return fmt::format("{} cached; {} of {} routers are warm{}\n\n{}", format_share(total["cached_share"]),
+  return fmt::format("{} cached; {} of {} routers are warm{}\n{}\n\n{}", format_share(total["cached_share"]),
                      total["warm_router_count"].dump(), total["router_count"].dump(), backlog,
-                     format_table(rows));
+                     format_usage(total), format_table(rows));
 }
 
 std::string format_routers(const json& routers) {

@@ -35,6 +35,7 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
     return resolver_->find_withdrawn_reference();
   }
   [[nodiscard]] FetchProgress get_progress() const;
+  [[nodiscard]] uint64_t get_mirror_bytes() const { return mirror_bytes_; }
   [[nodiscard]] std::string describe_path_error(PathIndex index) const;
   [[nodiscard]] PathStatistics get_path_statistics(PathIndex index) const;
 

@@ -38,7 +38,7 @@ TimePoint FetchNode::poll(TimePoint now, DatagramSink& sink) {
   if (now - kSuspensionThreshold > next_poll_time_) handle_suspension(now);
   update_max_input_delay(now);
   TimePoint deadline = job_->poll(now);
-  if (reporter_ && get_manifest()) report_fetch(now);
+  if (reporter_ && (get_manifest() || get_result())) report_fetch(now);
   if (const auto& result = get_result())
     deadline = poll_idle_connection(now, *result ? keep_alive_time_ : 0s);
   next_poll_time_ = std::max(now, std::min(deadline, connection_->poll_faces(now, sink)));
@@ -62,9 +62,10 @@ void FetchNode::update_max_input_delay(TimePoint now) {
 
 void FetchNode::handle_suspension(TimePoint now) { job_->handle_suspension(now); }
 
-uint64_t FetchNode::count_useful_bytes() const {
+DownloadedBytes FetchNode::count_useful_bytes() const {
   const ConsumerCounters& counters = get_counters();
-  return (counters.slices_received - counters.slices_non_innovative) * kSliceBytes;
+  return {(counters.slices_received - counters.slices_non_innovative) * kSliceBytes,
+          job_->get_mirror_bytes()};
 }
 
 void FetchNode::report_fetch(TimePoint now) {
@@ -83,8 +84,11 @@ void FetchNode::report_fetch(TimePoint now) {
     // A fetch that has only verified its output is no download.
     phase = progress.verified_bytes > progress.resumed_bytes ? FetchPhase::kCompleted : FetchPhase::kAborted;
   }
-  reporter_->send_report(now, connection_->get_paths().list_faces(), get_manifest()->content_id, phase,
-                         count_useful_bytes());
+  const bool has_failed = result && !*result && !is_cancelled();
+  reporter_->send_report(now, connection_->get_paths().list_faces(),
+                         get_manifest() ? get_manifest()->content_id : ContentId{}, phase,
+                         count_useful_bytes(),
+                         has_failed ? std::optional(classify_failure(result->error().code)) : std::nullopt);
   if (result) {
     reporter_.reset();
   } else if (is_preloaded) {

@@ -12,6 +12,7 @@ namespace rankcast {
 class ClientConnection;
 class FetchJob;
 class FetchReporter;
+struct DownloadedBytes;
 
 /// A poll this late means that the process was stopped, which says nothing about the network.
 inline constexpr Duration kSuspensionThreshold = 1s;
@@ -94,7 +95,7 @@ class FetchNode final : public Node {
 
  private:
   TimePoint poll_idle_connection(TimePoint now, Duration keep_alive_time);
-  [[nodiscard]] uint64_t count_useful_bytes() const;
+  [[nodiscard]] DownloadedBytes count_useful_bytes() const;
   void report_fetch(TimePoint now);
   void update_max_input_delay(TimePoint now);
 

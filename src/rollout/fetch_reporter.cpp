@@ -12,10 +12,14 @@ bool FetchReporter::is_report_due(TimePoint now) {
 void FetchReporter::skip_report(TimePoint now) { interval_start_time_ = now; }
 
 void FetchReporter::send_report(TimePoint now, std::span<const FaceId> face_ids, const ContentId& content_id,
-                                FetchPhase phase, uint64_t received_bytes) {
+                                FetchPhase phase, const DownloadedBytes& downloaded_bytes,
+                                std::optional<FailureCause> failure) {
+  const uint64_t received_bytes = downloaded_bytes.get_total();
   if (phase == FetchPhase::kCompleted && received_bytes == initial_bytes_) phase = FetchPhase::kAborted;
   const bool is_final = phase != FetchPhase::kActive;
-  if (phase == FetchPhase::kAborted && transfer_time_ == 0s) return;  // No router knows of the fetch.
+  // No router knows of the fetch, and it has nothing to account for.
+  if (phase == FetchPhase::kAborted && transfer_time_ == 0s && !failure && received_bytes == initial_bytes_)
+    return;
   const Duration interval = now - std::exchange(interval_start_time_, now).value_or(now);
   transfer_time_ += interval;
   const uint64_t interval_bytes = received_bytes - std::exchange(reported_bytes_, received_bytes);
@@ -32,7 +36,13 @@ void FetchReporter::send_report(TimePoint now, std::span<const FaceId> face_ids,
   const auto primary = std::ranges::max_element(
       face_bytes_, {}, [&](const auto& item) { return item.second - previous_bytes[item.first]; });
   for (const auto& [face_id, bytes] : face_bytes_) {
-    const FetchReport report{content_id, phase, static_cast<uint64_t>(rate_bps), face_id == primary->first};
+    FetchReport report{content_id, phase, static_cast<uint64_t>(rate_bps), face_id == primary->first};
+    if (report.is_primary) {
+      const DownloadedBytes previous = std::exchange(accounted_bytes_, downloaded_bytes);
+      report.new_bytes = {downloaded_bytes.from_routers - previous.from_routers,
+                          downloaded_bytes.from_mirrors - previous.from_mirrors};
+      report.failure = failure;
+    }
     faces_->send_message(face_id, MessageChannel::kRollout, encode_rollout_message(report),
                          is_final ? MessageUrgency::kCritical : MessageUrgency::kRoutine);
   }

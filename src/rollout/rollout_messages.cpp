@@ -9,6 +9,11 @@ namespace {
 /// The shortest description has 28 bytes.
 constexpr size_t kMaxNodesPerReply = 2048;
 
+// The extension fields of a FetchReport.
+constexpr uint64_t kRouterBytesField = 1;
+constexpr uint64_t kMirrorBytesField = 2;
+constexpr uint64_t kFailureField = 3;
+
 void write_node(ByteWriter& writer, const NodeDescription& node) {
   write_node_id(writer, node.node_id);
   write_enumerator(writer, node.role);
@@ -49,6 +54,25 @@ void write_fields(ByteWriter& writer, const FetchReport& report) {
   write_enumerator(writer, report.phase);
   writer.write_varint(report.rate_bps);
   write_flag(writer, report.is_primary);
+  for (const auto& [type, size_bytes] : {std::pair(kRouterBytesField, report.new_bytes.from_routers),
+                                         {kMirrorBytesField, report.new_bytes.from_mirrors}}) {
+    if (size_bytes != 0) write_varint_extension(writer, type, size_bytes);
+  }
+  if (report.failure) write_varint_extension(writer, kFailureField, static_cast<uint64_t>(*report.failure));
+}
+
+FetchReport read_fetch_report(ByteReader& reader) {
+  FetchReport report{{reader.read_array<kDigestBytes>()},
+                     reader.read_enum(FetchPhase::kAborted),
+                     reader.read_varint(),
+                     read_flag(reader)};
+  read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
+    if (type == kRouterBytesField) report.new_bytes.from_routers = field_reader.read_varint();
+    if (type == kMirrorBytesField) report.new_bytes.from_mirrors = field_reader.read_varint();
+    if (type == kFailureField)
+      report.failure = read_extensible_enum(field_reader, FailureCause::kIo, FailureCause::kOther);
+  });
+  return report;
 }
 
 void write_fields(ByteWriter& writer, const SurveyRequest& request) {
@@ -66,10 +90,7 @@ void write_fields(ByteWriter& writer, const SurveyReply& reply) {
 std::optional<RolloutMessage> read_rollout_message(ByteReader& reader) {
   switch (reader.read_varint()) {
     case 0:
-      return FetchReport{{reader.read_array<kDigestBytes>()},
-                         reader.read_enum(FetchPhase::kAborted),
-                         reader.read_varint(),
-                         read_flag(reader)};
+      return read_fetch_report(reader);
     case 1:
       return SurveyRequest{
           SurveyId{reader.read_varint()}, reader.read_string(),

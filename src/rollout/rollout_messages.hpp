@@ -5,6 +5,7 @@
 
 #include "base/address.hpp"
 #include "identity/certified_signature.hpp"
+#include "rollout/fetch_usage.hpp"
 
 namespace rankcast {
 
@@ -18,10 +19,14 @@ enum class FetchPhase : uint8_t { kActive, kCompleted, kAborted };
 
 /// From a client to each router that it uses.
 struct FetchReport {
-  ContentId content_id;
+  ContentId content_id;  ///< Is zero if the fetch has failed before it has resolved its name.
   FetchPhase phase = FetchPhase::kActive;
   uint64_t rate_bps = 0;    ///< Over all paths, since the last report or, in the final one, since the start.
   bool is_primary = false;  ///< Set for one router, so that totals count the fetch once.
+
+  // Only the primary router gets these.
+  DownloadedBytes new_bytes;            ///< Since the last report that the fetch has sent.
+  std::optional<FailureCause> failure;  ///< With kAborted.
   bool operator==(const FetchReport&) const = default;
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint8_t kMaxPercent = 100;
 constexpr uint64_t kVersionField = 1;
+constexpr uint64_t kUsageField = 5;
 constexpr size_t kMaxVersionBytes = 32;
 
 /// The types of the extension fields that are one number.
@@ -17,6 +18,21 @@ constexpr std::array kNumberExtensions{std::pair(2U, &RouterStatus::backlog_byte
 
 FetchSpeeds read_fetch_speeds(ByteReader& reader) {
   return {SpeedHistogram::read_fields(reader), SpeedHistogram::read_fields(reader)};
+}
+
+Bytes encode_usage(const FetchUsage& usage) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_varint(usage.bytes.from_routers);
+  writer.write_varint(usage.bytes.from_mirrors);
+  for (const uint64_t count : usage.failure_counts) writer.write_varint(count);
+  return bytes;
+}
+
+FetchUsage read_usage(ByteReader& reader) {
+  FetchUsage usage{.bytes = {reader.read_varint(), reader.read_varint()}};
+  for (uint64_t& count : usage.failure_counts) count = reader.read_varint();
+  return usage;
 }
 
 /// Returns an empty string unless the version is short and printable.
@@ -58,6 +74,10 @@ Bytes encode_router_status(const RouterStatus& status) {
   for (const auto& [type, field] : kNumberExtensions) {
     if (status.*field != 0) write_varint_extension(writer, type, status.*field);
   }
+  if (status.usage != FetchUsage{}) {
+    writer.write_varint(kUsageField);
+    writer.write_sized_bytes(encode_usage(status.usage));
+  }
   return bytes;
 }
 
@@ -80,6 +100,7 @@ std::optional<RouterStatus> parse_router_status(ByteSpan bytes) {
   status.prefetch_progress.assign(progress.begin(), progress.end());
   read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
     if (type == kVersionField) status.version = read_version(field_reader);
+    if (type == kUsageField) status.usage = read_usage(field_reader);
     for (const auto& [known_type, field] : kNumberExtensions) {
       if (type == known_type) status.*field = field_reader.read_varint();
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/identifiers.hpp"
+#include "rollout/fetch_usage.hpp"
 #include "rollout/speed_histogram.hpp"
 
 namespace rankcast {
@@ -23,6 +24,7 @@ struct RouterStatus {
   uint64_t cached_bytes = 0;
   FetchSpeeds fetches;
   FetchSpeeds primary_fetches;  ///< Those that no other router has as primary.
+  FetchUsage usage;             ///< Of the primary fetches.
 
   // These describe all names together.
   RouterLimit limit = RouterLimit::kNone;

@@ -266,6 +266,21 @@ def test_console_that_would_wait_too_long_uses_the_mirror(network, mirror):
     wait_until(lambda: "/content/" in mirror.log_path.read_text(), "a request for content")
 
 
+def test_router_counts_the_bytes_from_a_mirror(network, mirror):
+    network.start_origins()
+    router = network.start_router()
+    content = network.publish_content(20_000_000)
+    mirror.run_sync()
+    wait_until(router.is_ready, "the router to be ready")
+    for origin in network.origins:
+        origin.terminate()
+    network.start_fetch(content, [router, mirror], "--rate-limit", "2Mbit/s")
+    wait_until(lambda: router.get_metric("rankcast_console_downloaded_bytes_total", source="mirrors"),
+               "a report of bytes from the mirror")
+    assert router.get_metric("rankcast_name_downloaded_bytes_total", name=content.name, source="mirrors") > 0
+    assert router.get_metric("rankcast_console_downloaded_bytes_total", source="routers") == 0
+
+
 def test_budget_and_unknown_certificate_stop_a_mirror(network, mirror, monkeypatch):
     network.start_origins()
     content = network.publish_content(3_000_000)

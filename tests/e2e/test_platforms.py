@@ -10,6 +10,7 @@ import pytest
 from cases.lib.wine_prefix import WinePrefix
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command, wait_until
 from harness.network import repeat_option
+from harness.ports import find_free_address
 from test_installation import SAVE, publish_files, read_files
 from test_trees import count_received_bytes
 
@@ -119,6 +120,17 @@ def test_fetch_falls_back_to_tcp(target, network, router, tmp_path):
     report = target.run_fetch(network, content, [address], tmp_path / "output")
     assert (tmp_path / "output").read_bytes() == content.path.read_bytes()
     assert report["paths"][0]["transport"] == "tcp"
+
+
+@restrict_targets("windows-x86_64")
+def test_fetch_passes_a_proxy(target, network, router, tmp_path):
+    content, proxy_address = network.publish_content(3_000_000), find_free_address()
+    proxy = network.start_proxy(proxy_address)
+    address = network.start_tcp_relay(router).address
+    target.run_fetch(network, content, [f"{address},pinned"], tmp_path / "output", "--proxy",
+                     f"player:s3cret@{proxy_address}")
+    assert (tmp_path / "output").read_bytes() == content.path.read_bytes()
+    assert f"CONNECT {address} " in proxy.read_stdout()
 
 
 @restrict_targets("windows-x86_64")

@@ -25,12 +25,7 @@ class ProxiedNetwork:
         network.start_origins(namespace=self.servers)
         self.content = network.publish_content(2_000_000, namespace=self.servers)
         self.router = network.start_router(listen="127.0.0.1:6363", namespace=self.servers)
-        configuration_path = network.make_path("tinyproxy")
-        configuration_path.write_text("Listen 192.0.2.1\nPort 3128\nTimeout 600\nBasicAuth player s3cret\n"
-                                      "ConnectPort 6363\nConnectPort 443\nLogLevel Info\n")
-        self.proxy = network.start_process("tinyproxy", "-d", "-c", configuration_path,
-                                           namespace=self.servers)
-        wait_until(lambda: "Accepting connections" in self.proxy.read_stdout(), "tinyproxy to listen")
+        self.proxy = network.start_proxy(PROXY_ADDRESS, "ConnectPort 6363\nConnectPort 443\n", self.servers)
 
     def start_fetch(self, *arguments, path=ROUTER_ADDRESS, **variables):
         return self.network.start_fetch(

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import RANKCAST, Keys, run_rankcast, wait_until
+from harness import RANKCAST, Content, Keys, run_rankcast, wait_until
 
 
 @pytest.fixture
@@ -35,6 +35,25 @@ def test_rollout_counts_each_fetch_once_and_names_the_slowest_router(network, ro
     assert all(row["address"] == routers[row["router"]].address for row in rollout["routers"])
     assert rollout["unanswered"] == []
     assert sum(routers[name].get_metric("rankcast_name_completed_fetches_total") for name in routers) == 1
+
+
+def test_rollout_and_metrics_count_bytes_and_failures(network, routers):
+    router = routers["edge-1"]
+    content = network.publish_content(4_000_000)
+    network.fetch_content(content, [router])
+    wait_until(lambda: router.get_metric("rankcast_console_downloaded_bytes_total", source="routers") >= 4e6,
+               "the last report")
+    assert router.get_metric("rankcast_name_downloaded_bytes_total", name=content.name) < 4.2e6
+
+    network.start_fetch(Content("/test/absent", None), [router]).wait_for_exit(4)
+    network.start_fetch(content, [router], command_prefix=["prlimit", "--fsize=100000"]).wait_for_exit(6)
+    wait_until(lambda: router.get_metric("rankcast_console_failed_fetches_total") == 2, "both failures")
+    assert router.get_metric("rankcast_console_failed_fetches_total", cause="not_found") == 1
+    assert router.get_metric("rankcast_name_failed_fetches_total", name=content.name) == 1
+    total = wait_until(lambda: (total := run_survey(network, "rollout", content.name)["total"])[
+        "router_count"] == 3 and total, "all routers to answer")
+    assert total["router_bytes"] == router.get_metric("rankcast_name_downloaded_bytes_total")
+    assert (total["mirror_bytes"], sum(total["failed_fetches"].values())) == (0, 1)
 
 
 def test_prefetch_warms_all_routers_and_names_a_missing_one(network, routers):

@@ -78,6 +78,10 @@ TEST_F(RolloutTest, ConsoleWithTwoLossyLinksCountsOnceInTheTotal) {
   EXPECT_EQ(ended.completed.get_sample_count(), 8);
   EXPECT_NEAR(ended.completed.find_quantile(0.5).value(), 10e6, 2e6);
   EXPECT_THAT(result.silent_nodes, testing::IsEmpty());
+  FetchUsage usage;
+  for (const RouterReport& router : result.routers) usage.add_usage(router.status.usage);
+  EXPECT_NEAR(static_cast<double>(usage.bytes.from_routers) / (8 * 24 * kGenerationBytes), 1, 0.01);
+  EXPECT_EQ(usage, FetchUsage{.bytes = {usage.bytes.from_routers}});
 }
 
 TEST_F(RolloutTest, CancelledFetchIsNeitherActiveNorCompleted) {
@@ -90,6 +94,8 @@ TEST_F(RolloutTest, CancelledFetchIsNeitherActiveNorCompleted) {
   const RouterStatus status = get_status(router);
   EXPECT_EQ(status.version, get_release_version());
   EXPECT_EQ(status.fetches, FetchSpeeds{});
+  EXPECT_GT(status.usage.bytes.from_routers, 0);
+  EXPECT_EQ(status.usage.failure_counts, FetchUsage().failure_counts);
   EXPECT_GT(status.cached_bytes, 0);
   EXPECT_LT(status.cached_bytes, status.size_bytes);
 }

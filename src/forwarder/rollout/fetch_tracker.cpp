@@ -13,6 +13,8 @@ constexpr size_t kMaxTrackedContents = 1024;
 
 void FetchTracker::add_report(TimePoint now, const WorkerFaceId& face, const FetchReport& report) {
   active_fetches_.erase(face);
+  if (report.new_bytes != DownloadedBytes{} || report.failure)
+    get_history(now, report.content_id).usage.add_report(report.new_bytes, report.failure);
   if (report.phase == FetchPhase::kAborted) return;
   ContentFetches& history = get_history(now, report.content_id);
   if (report.phase == FetchPhase::kActive) {

@@ -12,12 +12,14 @@ struct ContentFetches {
   FetchSpeeds all;
   FetchSpeeds primary;
   double primary_rate_bps = 0;  ///< The sum over the active primary fetches.
+  FetchUsage usage;
   TimePoint last_use_time;
 };
 
 class FetchTracker {
  public:
-  /// The caller has checked that the catalog has the content, unless the phase is kAborted.
+  /// The caller has checked that the catalog has the content, unless the report is a kAborted one
+  /// without bytes and without a failure.
   void add_report(TimePoint now, const WorkerFaceId& face, const FetchReport& report);
 
   /// Makes list_contents() return the content, even without a fetch.

@@ -24,6 +24,27 @@ uint8_t to_percent(double fraction) {
   return static_cast<uint8_t>(std::lround(100 * std::clamp(fraction, 0.0, 1.0)));
 }
 
+/// `prefix` starts the name of each metric.
+void collect_usage_metrics(const FetchUsage& usage, std::string_view prefix,
+                           const std::map<std::string, std::string>& labels, MetricList& metrics) {
+  const auto add_label = [&](const char* key, const char* value) {
+    std::map<std::string, std::string> all_labels = labels;
+    all_labels[key] = value;
+    return all_labels;
+  };
+  for (const auto& [source, size_bytes] :
+       {std::pair("routers", usage.bytes.from_routers), {"mirrors", usage.bytes.from_mirrors}}) {
+    metrics.add_counter(fmt::format("{}_downloaded_bytes_total", prefix),
+                        "What consoles have downloaded while this router was their primary one.", size_bytes,
+                        add_label("source", source));
+  }
+  for (size_t index = 0; index < kFailureCauseNames.size(); ++index) {
+    metrics.add_counter(fmt::format("{}_failed_fetches_total", prefix),
+                        "Failed fetches that had this router as their primary one.",
+                        usage.failure_counts[index], add_label("cause", kFailureCauseNames[index]));
+  }
+}
+
 }  // namespace
 
 RolloutMonitor::RolloutMonitor(FaceTable& faces, const Catalog& catalog, const ContentStore& store,
@@ -37,6 +58,7 @@ RolloutMonitor::RolloutMonitor(FaceTable& faces, const Catalog& catalog, const C
       relay_(faces, std::bind_front(&RolloutMonitor::answer_survey, this)) {}
 
 void RolloutMonitor::add_report(TimePoint now, const FetchReportMessage& message) {
+  total_usage_.add_report(message.report.new_bytes, message.report.failure);
   const bool is_published = catalog_->find_manifest(message.report.content_id) != nullptr;
   fetches_.add_report(now, message.face,
                       is_published ? message.report : FetchReport{.phase = FetchPhase::kAborted});
@@ -63,6 +85,7 @@ Bytes RolloutMonitor::answer_survey(TimePoint now, const SurveyRequest& request)
     const ContentFetches fetches = fetches_.list_contents(now).at(*status.content_id);
     status.fetches = fetches.all;
     status.primary_fetches = fetches.primary;
+    status.usage = fetches.usage;
   }
   measure_limit(now, status);
   return encode_router_status(status);
@@ -124,6 +147,7 @@ void RolloutMonitor::measure_limit(TimePoint now, RouterStatus& status) const {
 }
 
 void RolloutMonitor::collect_name_metrics(TimePoint now, MetricList& metrics) const {
+  collect_usage_metrics(total_usage_, "rankcast_console", {}, metrics);
   const std::map<ContentId, ContentFetches> contents = fetches_.list_contents(now);
   std::vector<std::pair<std::shared_ptr<const Manifest>, const ContentFetches*>> rows;
   for (const auto& [content_id, fetches] : contents) {
@@ -151,6 +175,7 @@ void RolloutMonitor::collect_name_metrics(TimePoint now, MetricList& metrics) co
     metrics.add_counter("rankcast_name_completed_fetches_total",
                         "Completed fetches that had this router as their primary one.",
                         fetches->primary.completed.get_sample_count(), labels);
+    collect_usage_metrics(fetches->usage, "rankcast_name", labels, metrics);
   }
 }
 

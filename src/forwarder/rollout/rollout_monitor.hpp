@@ -44,6 +44,7 @@ class RolloutMonitor {
   PrefetchService* prefetch_service_;
   SurveyRelay relay_;
   FetchTracker fetches_;
+  FetchUsage total_usage_;  ///< Also of the fetches whose content is unknown or forgotten.
 
   // The sums of the samples, which decay exponentially.
   double face_weight_ = 0;

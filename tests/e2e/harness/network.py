@@ -135,6 +135,15 @@ class Network(contextlib.ExitStack):
         relay = TcpRelay(find_free_address(), target.address, **options)
         return self.enter_context(contextlib.closing(relay))
 
+    def start_proxy(self, address, settings="", namespace=None):
+        """Starts tinyproxy, which accepts the credentials player:s3cret, and logs to stdout."""
+        host, port = address.split(":")
+        path = self.make_path("tinyproxy")
+        path.write_text(f"Listen {host}\nPort {port}\nTimeout 600\nBasicAuth player s3cret\n{settings}")
+        proxy = self.start_process("tinyproxy", "-d", "-c", path, namespace=namespace)
+        wait_until(lambda: "Accepting connections" in proxy.read_stdout(), "tinyproxy to listen")
+        return proxy
+
     def create_namespace(self):
         return self.enter_context(contextlib.closing(Namespace()))
 
