@@ -51,7 +51,7 @@ bool is_address_in_range(const IpAddress& address, std::string_view entry) {
 std::string normalize_domain(std::string_view name) {
   if (name.starts_with("*.")) name.remove_prefix(1);
   if (name.ends_with('.')) name.remove_suffix(1);
-  return (name.starts_with('.') ? "" : ".") + to_lowercase(name);
+  return fmt::format("{}{}", name.starts_with('.') ? "" : ".", to_lowercase(name));
 }
 
 }  // namespace
