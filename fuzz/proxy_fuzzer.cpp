@@ -1,8 +1,9 @@
 // Parses arbitrary proxy URLs, no_proxy lists and responses to CONNECT.
 #include "proxy/tunnel_socket.hpp"
 
+namespace rankcast {
+
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace rankcast;
   const ByteSpan bytes(data, size);
   const std::string_view text = as_string_view(bytes);
   if (const Result<HttpProxy> proxy = parse_proxy_url(text))
@@ -18,3 +19,5 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   RANKCAST_ASSERT(status.value_or(0) == divided_status.value_or(0));
   return 0;
 }
+
+}  // namespace rankcast
