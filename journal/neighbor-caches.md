@@ -61,3 +61,26 @@ Old and new ran alternately on real processes, on three cores of a busy machine,
 |---|---|---|
 | Three cores with unequal origin links, and four edges | 1.17, 1.20, 1.17 | 1.13, 1.12, 1.11 |
 | Late readers of three releases, with a cache of a third ([cache-eviction.md](cache-eviction.md)) | 1.56, 1.56, 1.57 | 1.44, 1.45, 1.44 |
+
+## Where the rest of the min-cut goes
+
+On 40 graphs, the worst console loses 24% of its ideal time beyond headers: 9 points in the first fifth of its generations, 11 in the next three quarters, and 3.5 in the last twentieth.
+At the start, all routers fetch the same generations. At the end, a console no longer refreshed its routers' sets, because it asked only when a generation started.
+It then left a request at a slow router although a fast one had cached the generation. It now also asks when one completes, and a move counts a cached generation as ready.
+
+Each row changes one thing, and has its own set of graphs. The noise of a mean is half a point.
+
+| Change | Graphs | Mean share without it | With it |
+|---|---|---|---|
+| **The rules for [thin uplinks](scarce-crowds.md#four-thin-uplinks-and-24-consoles)** | 0 to 31 | 80.8% | 81.9% |
+| **Fresh sets at the end** | 40 to 139 | 84.3% | 85.1% |
+| A console with one scarce router asks its others as a router does | 0 to 47; 48 to 111 | 81.7%; 84.1% | 82.3%; 84.0% |
+| Hits that no other router has go first | 40 to 139 | 85.1% | 85.0% |
+| No generation for a router that would finish last | 40 to 139 | 85.1% | 84.8% |
+| A window covers 0.5 s of waiting instead of 1.5 s | 40 to 139 | 85.1% | 84.5% |
+| Routers also refresh their sets when a generation completes | 40 to 139 | 85.1% | 85.1% |
+| A router prefers a parent whose own parent has the generation | 0 to 39 | 81.0% | 80.8% |
+| It does not split a generation among scarce parents | 0 to 39 | 81.0% | 81.2% |
+| Consoles ignore the sets of their routers' parents | 0 to 39 | 81.0% | 80.8% |
+
+In the worst graph, seed 170, the min-cut leads down to an edge and up again to another parent. That edge fetches only what somebody requests from it, so only [reading ahead](#reading-ahead) helps.

@@ -41,6 +41,16 @@ router admits more. With the full uplink, the mean is 42.7 s ordered and 48.1 s 
 **Fast consoles behind a full uplink miss the goal of 1.25.** A slow console takes its part of each pass in runs, so it ends with a few long gaps, and fills them with misses of its own.
 These runs take turns with the shared passes. The model has it take every k-th generation, which a hard disk could not write.
 
+We tested that explanation, and it does not hold. A console that always took the cached block of 1/64 around which it lacked most had evenly spread gaps, and the same result:
+
+| An idle port, seeds 1 to 4 | Worst console | Copies |
+|---|---|---|
+| **Hits in ascending order** | 1.56, 1.39, 1.34, 1.65 | 4.3 to 4.7 |
+| Evenly spread gaps | 1.40, 1.40, 1.35, 1.60 | 4.2 to 4.9 |
+
+The uplink is full for 40 s, and consoles below 100 Mbit/s keep a stretch of at most 1.08 by missing 5 to 20% of their generations. The model instead assumes that the cache holds a third of each content, and that a console
+never lacks only uncached generations. Making slow consoles wait for the next pass would move the delay to them; we did not build that.
+
 ## Four thin uplinks and 24 consoles
 
 The fastest of 24 consoles behind four uplinks of 50 Mbit/s has a stretch of about 1.5, and that of 8 consoles 1.2. The uplinks are always full, but a quarter of what they carry is a second copy. Half of the first 3 s is.
@@ -86,6 +96,7 @@ We had expected the first change to do it alone. In seed 2 of the third row, one
 | Holding a stated miss for 0.4 s against other runs (removed) | 1.24, 1.26, 1.23, 1.24 |
 
 The final rules reach 1.25 to 1.30 on seeds 9 to 12. Half of the rest is the first 3 s, in which all routers fetch the start of the content.
+Behind a scarce cache, consoles keep their own cursors: the latest miss raised the worst of 32 mixed consoles from 1.26, 1.21, 1.14 and 1.24 to 1.24, 1.38, 1.19 and 1.32.
 A path does not keep routers whose cache is scarce, because in a large release that is every router, and each console would hold four sessions.
 A scaled copy with 8 to 12 consoles hardly shows the fault, so the test `thin_uplinks_do_not_add_up` has the full size.
 

@@ -20,7 +20,8 @@ void AvailabilityTracker::send_queries(TimePoint now, const GenerationFetch& fet
   ContentFetch& content = *fetch.content;
   const bool is_router = tables_->options.forwarding_context != nullptr;
   if (is_router ? content.layout.get_data_generation_count() < Consumer::kMinUnorderedRange
-                : content.unordered_generations.is_empty() && !watchers_.contains(fetch.key.content_id))
+                : content.unordered_generations.is_empty() && !content.has_scarce_source() &&
+                      !watchers_.contains(fetch.key.content_id))
     return;
   bool is_upstream_scarce = content.pending.size() > 1;
   for (const FaceId face_id : tables_->hops.get_route(content).next_hops) {

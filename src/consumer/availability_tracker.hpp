@@ -17,8 +17,8 @@ class AvailabilityTracker final : private FaceListener {
   }
   void remove_watcher(const ContentId& content_id) { watchers_.erase(content_id); }
 
-  /// Queries the hops whose last answers may be outdated. Call it when a generation starts, so that a console
-  /// which receives nothing sends nothing.
+  /// Queries the hops whose last answers may be outdated. Call it when a generation starts or completes, so
+  /// that a console which receives nothing sends nothing.
   void send_queries(TimePoint now, const GenerationFetch& fetch);
 
  private:

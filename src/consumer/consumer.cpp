@@ -212,6 +212,7 @@ void Consumer::Implementation::deliver_generation(TimePoint now, GenerationFetch
                                                   std::shared_ptr<const Generation> generation) {
   const GenerationKey key = fetch.key;
   const bool is_requested = fetch.is_requested || fetch.is_in_range;
+  if (fetch.is_in_range) tracker_.send_queries(now, fetch);
   tables_.fetches.complete_fetch(fetch, generation);
   if (is_requested) delegate_->handle_generation(now, key, std::move(generation));
 }

@@ -319,6 +319,10 @@ struct ContentFetch {
     range_bytes = std::min(manifest->size_bytes, range_bytes + size_bytes);
   }
 
+  [[nodiscard]] bool has_scarce_source() const {
+    return std::ranges::any_of(sources, [](const auto& item) { return item.second.available.has_value(); });
+  }
+
   /// Returns nullptr unless the hop is scarce.
   [[nodiscard]] const GenerationSet* find_available_set(FaceId face_id) const {
     const auto source = sources.find(face_id);

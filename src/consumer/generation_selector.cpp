@@ -37,9 +37,11 @@ std::vector<Stream> list_streams(ContentFetch& content, HopSpan hops) {
     if (stream == streams.end()) {
       const ContentSource& source = content.sources[hop->face_id];
       const GenerationIndex cursor = source.cursor.value_or(content.cursor);
+      // Behind a scarce cache, a jump to the gap of another console would interrupt the pass.
+      const bool follows_router = available != nullptr && !source.is_cache_scarce;
       stream = streams.insert(stream, {.available = available,
                                        .cursor = cursor,
-                                       .miss_index = available != nullptr ? source.miss_index : cursor});
+                                       .miss_index = follows_router ? source.miss_index : cursor});
     }
     stream->hops.push_back(hop);
     stream->request_count += hop->request_count;
@@ -102,8 +104,8 @@ double update_miss_window(TimePoint now, ContentSource& source, const NextHop& h
   return source.recent_slice_count + kMinMissWindowSlices;
 }
 
-// A console continues the router's latest miss unless it knows a better one. It therefore abandons a run of
-// its own for one that it can share, and the run that the most consoles lack survives.
+// The cursor follows the hits, and the router's `miss_index` all misses. A console therefore abandons a run
+// of its own for one that it can share, and the run that the most consoles lack survives.
 std::optional<GenerationIndex> select_index(TimePoint now, ContentFetch& content,
                                             std::span<const Stream> streams, const Stream& stream) {
   if (stream.available == nullptr) return select_miss(content, streams, stream);

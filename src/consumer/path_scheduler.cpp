@@ -75,8 +75,11 @@ std::optional<Duration> estimate_start_after_move(TimePoint now, const Outstandi
   if (!is_stuck && target.outstanding_slices + moving_slices >= target.window_slices) return std::nullopt;
   // The wait counts twice, because upstream repairs alone can double it, and a move between equally slow
   // hops starts it again.
-  const Duration latency =
-      request.fetch->is_ready_at(target) ? target.smoothed_rtt : target.get_latency() + target.mean_wait;
+  const bool is_cached =
+      available != nullptr && content.sources.at(target.face_id).cached.contains(request.fetch->key.index);
+  const Duration latency = is_cached || request.fetch->is_ready_at(target)
+                               ? target.smoothed_rtt
+                               : target.get_latency() + target.mean_wait;
   return target.estimate_start_time(RequestPriority::kNormal, source.smoothed_rtt + latency);
 }
 
