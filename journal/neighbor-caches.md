@@ -74,7 +74,7 @@ Each row changes one thing, and has its own set of graphs. The noise of a mean i
 |---|---|---|---|
 | **The rules for [thin uplinks](scarce-crowds.md#four-thin-uplinks-and-24-consoles)** | 0 to 31 | 80.8% | 81.9% |
 | **Fresh sets at the end** | 40 to 139 | 84.3% | 85.1% |
-| A console with one scarce router asks its others as a router does | 0 to 47; 48 to 111 | 81.7%; 84.1% | 82.3%; 84.0% |
+| **A console with one scarce router asks its others as a router does** | 0 to 47; 48 to 111 | 81.7%; 84.1% | 82.3%; 84.0% |
 | Hits that no other router has go first | 40 to 139 | 85.1% | 85.0% |
 | No generation for a router that would finish last | 40 to 139 | 85.1% | 84.8% |
 | A window covers 0.5 s of waiting instead of 1.5 s | 40 to 139 | 85.1% | 84.5% |
@@ -82,5 +82,8 @@ Each row changes one thing, and has its own set of graphs. The noise of a mean i
 | A router prefers a parent whose own parent has the generation | 0 to 39 | 81.0% | 80.8% |
 | It does not split a generation among scarce parents | 0 to 39 | 81.0% | 81.2% |
 | Consoles ignore the sets of their routers' parents | 0 to 39 | 81.0% | 80.8% |
+
+We first dropped the third change, for lack of a gain. `TreeContentTest.ThinUplinksAddUp` then failed. In 3 of 12 seeds, a router with two consoles needed 27 s to notice that they diverge,
+while they queued 9 s of requests there, and their other router had been scarce from 2 s on.
 
 In the worst graph, seed 170, the min-cut leads down to an edge and up again to another parent. That edge fetches only what somebody requests from it, so only [reading ahead](#reading-ahead) helps.

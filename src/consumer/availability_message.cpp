@@ -32,7 +32,7 @@ std::optional<AvailabilityMessage> parse_availability_message(ByteSpan bytes) {
   AvailabilityMessage message{
       .key = {{reader.read_array<kDigestBytes>()}, reader.read_varint<GenerationIndex>()}};
   read_extensions(reader, [&](uint64_t type, ByteReader& field_reader) {
-    if (type > static_cast<uint64_t>(Kind::kRouterQuery) || message.kind != Kind::kPosition) return;
+    if (type > static_cast<uint64_t>(Kind::kSelectingQuery) || message.kind != Kind::kPosition) return;
     message.kind = static_cast<Kind>(type);
     if (message.kind != Kind::kAvailability) return;
     message.upstream_latency = field_reader.read_varint<uint16_t>(kMaxUpstreamLatency / 1ms) * 1ms;

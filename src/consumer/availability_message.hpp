@@ -10,11 +10,12 @@ namespace rankcast {
 
 struct AvailabilityMessage {
   enum class Kind : uint8_t {
-    kPosition,      ///< The start of a long read, or the start that a router proposes instead.
-    kQuery,         ///< Asks for one of the following.
-    kAnyOrder,      ///< The order of the requests does not matter to the router.
-    kAvailability,  ///< Generations outside the two sets cost the router scarce upstream traffic.
-    kRouterQuery,   ///< A kQuery of a router. It selects a parent, so any saturated one states what it has.
+    kPosition,        ///< The start of a long read, or the start that a router proposes instead.
+    kQuery,           ///< Asks for one of the following.
+    kAnyOrder,        ///< The order of the requests does not matter to the router.
+    kAvailability,    ///< Generations outside the two sets cost the router scarce upstream traffic.
+    kRouterQuery,     ///< A kQuery of a router. It selects a parent, so any saturated one states what it has.
+    kSelectingQuery,  ///< The same for a console that has a scarce router, and thus takes no coded shares.
   };
 
   GenerationKey key;  ///< In a kAvailability, the index follows the latest miss.

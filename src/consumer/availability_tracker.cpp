@@ -47,7 +47,8 @@ void AvailabilityTracker::send_query(TimePoint now, const GenerationFetch& fetch
   ContentSource& source = fetch.content->sources[face_id];
   if (now < source.next_query_time) return;
   source.next_query_time = kNoDeadline;
-  const Kind kind = tables_->options.forwarding_context != nullptr ? Kind::kRouterQuery : Kind::kQuery;
+  const Kind console_kind = fetch.content->has_scarce_source() ? Kind::kSelectingQuery : Kind::kQuery;
+  const Kind kind = tables_->options.forwarding_context != nullptr ? Kind::kRouterQuery : console_kind;
   tables_->faces->send_message(face_id, MessageChannel::kReadPosition,
                                encode_availability_message({fetch.key, kind}));
 }

@@ -127,7 +127,9 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
   const auto item = contents_.find(message->key.content_id);
   if (message->kind == Kind::kPosition && item != contents_.end())
     return propose_position(message->key, item->second);
-  if (message->kind != Kind::kQuery && message->kind != Kind::kRouterQuery) return std::nullopt;
+  if (message->kind != Kind::kQuery && message->kind != Kind::kRouterQuery &&
+      message->kind != Kind::kSelectingQuery)
+    return std::nullopt;
   if (item == contents_.end() || !evaluate_query(now, *message, item->second))
     return encode_availability_message({{message->key.content_id, 0}, Kind::kAnyOrder});
   auto& [content_id, content] = *item;
@@ -136,7 +138,7 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
     content.answer = make_answer(content_id, content);
     content.answer_expiry_time = now + kAnswerLifetime;
   }
-  if (message->kind == Kind::kQuery) return encode_availability_message(content.answer);
+  if (message->kind != Kind::kRouterQuery) return encode_availability_message(content.answer);
   AvailabilityMessage answer = content.answer;
   answer.cached = select_next_ranges(content.cached, message->key.index);
   return encode_availability_message(answer);
@@ -145,7 +147,7 @@ std::optional<Bytes> AvailabilityService::answer_request(TimePoint now, ByteSpan
 // Consoles that read together need only one pass through any cache, and keep their coded shares.
 bool AvailabilityService::evaluate_query(TimePoint now, const AvailabilityMessage& query, Content& content) {
   if (content.has_divergent_readers()) return true;
-  if (query.kind == AvailabilityMessage::Kind::kRouterQuery) {
+  if (query.kind != AvailabilityMessage::Kind::kQuery) {
     return now < content.backlog_end_time || is_cache_scarce() ||
            !consumer_->list_upstream_generations(query.key.content_id).is_empty();
   }
