@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kQueryInterval = 250ms;
 
 /// These generations keep the router's uplink busy until the console's next requests arrive.
-constexpr size_t kRetainedBacklogCount = 8;
+constexpr size_t kRetainedBacklogCount = 2;
 
 }  // namespace
 

@@ -75,7 +75,7 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
       blocked_keys_.push_back(fetch.key);
     }
   }
-  if (is_memory_bound && is_systematic && strategy_->has_competing_requesters())
+  if (is_memory_bound && is_systematic && !fetch.has_sent_interest && strategy_->has_competing_requesters())
     request_spare_slices(now, fetch, *select_least_loaded_hop(hops));
   fetch.has_sent_interest = true;
   fetch.last_interest_time = now;
@@ -84,6 +84,8 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
 // A round of repairs would hold the generation's memory for another round trip, while the link has room.
 void InterestSender::request_spare_slices(TimePoint now, GenerationFetch& fetch, NextHop& hop) {
   if (!hop.is_lossy() || hop.smoothed_rtt < hop.get_transfer_time(sum_counts(fetch.full_ranks))) return;
+  // These slices are urgent, so they would pass those of a stalled console. In start-up the room is unknown.
+  if (hop.expedited_slices > 0 || hop.link.is_in_startup || hop.is_quarantined(now)) return;
   StripeCounts counts = fetch.full_ranks;
   for (uint8_t& count : counts) {
     // The mean loss of a stripe plus two standard deviations.
