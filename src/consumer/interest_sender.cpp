@@ -10,6 +10,10 @@ namespace {
 // The rounds of repairs are a small part of a larger fetch, even at 1 Gbit/s (journal/loss-repair.md).
 constexpr uint64_t kMaxLatencyBoundBytes = 128 << 20;
 
+// Spare slices in advance are measured only at 10% loss, where fetches took over twice their time without
+// them.
+constexpr double kMinSpareLossRate = 0.05;
+
 // A shorter wait is usually the round trip to an origin, and not a queue.
 constexpr Duration kMinReservedWait = 250ms;
 
@@ -83,7 +87,9 @@ void InterestSender::send_interests(TimePoint now, GenerationFetch& fetch, HopLi
 
 // A round of repairs would hold the generation's memory for another round trip, while the link has room.
 void InterestSender::request_spare_slices(TimePoint now, GenerationFetch& fetch, NextHop& hop) {
-  if (!hop.is_lossy() || hop.smoothed_rtt < hop.get_transfer_time(sum_counts(fetch.full_ranks))) return;
+  if (hop.link.loss_rate < kMinSpareLossRate ||
+      hop.smoothed_rtt < hop.get_transfer_time(sum_counts(fetch.full_ranks)))
+    return;
   // These slices are urgent, so they would pass those of a stalled console. In start-up the room is unknown.
   if (hop.expedited_slices > 0 || hop.link.is_in_startup || hop.is_quarantined(now)) return;
   StripeCounts counts = fetch.full_ranks;

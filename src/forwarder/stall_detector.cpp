@@ -74,7 +74,9 @@ void StallDetector::scan_consoles(TimePoint now, std::vector<StalledMiss>& misse
     console_demands[{*demand->client_address, demand->requester}].push_back(demand);
     address_keys[*demand->client_address].insert(demand->interest.key);
   }
-  const size_t max_period_count = address_keys.size() > 1 ? kMaxStallPeriodCount : 1;
+  // Several consoles of the only address gain priority mainly over each other.
+  const bool is_one_crowd = address_keys.size() == 1 && console_demands.size() > 1;
+  const size_t max_period_count = is_one_crowd ? 1 : kMaxStallPeriodCount;
   for (const auto& [console, demands] : console_demands) {
     Wait& wait = update_wait(now, console, demands);
     const auto period_count =
