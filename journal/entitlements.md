@@ -39,3 +39,24 @@ so no worker can see a generation before its restriction. An entry stays when it
 A listing shows a restricted name only if its prefix is under the same restriction. A page therefore does not depend on the token, and the origins' proofs of listings needed no change.
 
 The gate has no timers. It compares the expiry when a request needs it, so 100,000 idle sessions cost nothing. The client takes the time of its renewal from the router's answer, because the clocks of consoles are often wrong.
+
+## Cost
+
+Real processes, `bench/router/run --workers 8`, on 32 idle cores, 3 alternating runs, with Ed25519 tokens (`d18fa108`). Each console has its own key and token.
+
+| Case | Public | Entitled |
+|---|---|---|
+| `unshaped`, Gbit/s per core | 11.9 to 12.5, median 12.2 | 11.8 to 12.8, median 12.2 |
+| `paced`, Gbit/s per core | 5.6 to 6.0, median 5.8 | 5.7 to 6.0, median 6.0 |
+| `handshakes`: 40,000 consoles in 2 s, of which resolved after 2.2 s | All, on 5.0 to 5.2 cores | **16,500 to 19,500,** on 7.5 cores |
+
+A transfer pays nothing measurable, although the runs differ by more than the 2% of the goal. The goal of 20,000 consoles per second was missed. The wrong guess was that a console had
+400 µs for its token: a plain handshake with its name already took 280 µs, mostly for repeated Hellos, and a saturated router gets more of them.
+
+| Step | Result |
+|---|---|
+| The two OpenSSL calls, one thread | X25519 42 µs, Ed25519 107 µs |
+| Reuse their contexts | 36 µs and no gain. Not kept |
+| No series of repeats for the gate's messages on a busy router | 19,500 to 19,800 resolved in the same runs. Kept |
+| Sparse Hellos from a console with a token | Built and dropped, because the router's [filter of Hellos](handshake-storm.md) does that only under load |
+| **A delegated RSA-2048 key for each process of the login service** | `openssl speed` gives 16 µs for a verification, and 260 µs for a signature. A token grows by 530 bytes. Kept. The issuer key, the restriction and the mirror's keys stay as they were |
