@@ -70,6 +70,7 @@ std::vector<std::shared_ptr<Credentials>> issue_credentials(const std::string& i
         issuer_key.issue_token("/", item->get_public_key(), get_unix_timestamp() + (1h / 1us)));
   };
   std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
   for (size_t first_index = 0; first_index < thread_count; ++first_index) {
     threads.emplace_back([&, first_index] {
       for (size_t index = first_index; index < count; index += thread_count) issue_token(credentials[index]);
