@@ -150,6 +150,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Computing the fair time](fair-time.md)
 - [The CPU cost of the testbed](testbed-cost.md)
 - [The path of a burst through the testbed](burst-path.md)
+- [The cost of a console in the testbed](console-cost.md)
 - [The next target, simulated](next-target.md)
 - [The release on separate machines](cluster-runs.md)
 - [Complete measurements up to release `3e2d03f`](measurement-sweeps.md)

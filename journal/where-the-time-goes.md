@@ -130,3 +130,47 @@ The same job, seed 1, once. [order-losses.md](order-losses.md) has the changes. 
 
 Up to the 90%, consoles received at the rate of their own links for 47% of their time, waited in the order for 43%, and were below their rate at a full port for **9%**. All else took 1.3%.
 Routers sent 1.087 bytes per content byte, 30% of the consoles' bytes came from other regions, and 12% crossed metered links. Six of the last seven were `dsl` consoles that arrived 56 s later than the mean.
+
+## Real processes on a new seed (`999d0b5d`)
+
+`write_release.py 32-cores --without-limits --seed 7` with `run --threads 20 --realtime`, three times alternately with 0.4.0, on an idle virtual machine with 32 AMD EPYC cores without AVX-512.
+All six runs were valid, and no fetch failed. Seed 1 had guided the design. On it, three valid real runs of `0d483f99`, not alternated, had a mean ratio of 1.086 to 1.093, a last console at 1.03 to 1.04, and 0.82 Gbit/s per core.
+
+| | Limit | 0.4.0 | `999d0b5d` |
+|---|---|---|---|
+| Mean fetch, s | 54.8 | 82.6, 83.9, 81.6 | 59.5, 59.5, 59.6 |
+| ... over the ordered schedule | | 1.51, 1.53, 1.49 | **1.085, 1.085, 1.088** |
+| First arrival to last console, s | 148.6 | 193, 197, 192 | 157, 158, 159 |
+| p99 of a fetch over its pooled fair time | | 2.10, 2.17, 2.06 | 1.16, 1.14, 1.14 |
+| Bytes sent per content byte | | 1.089 | 1.087 |
+| Bytes over metered links / from other regions | | 26% / 8% | 12% / 20% |
+| Verified Gbit/s per router core | | 1.75, 1.79, 1.82 | 3.85, 3.85, 3.87 |
+| Verified Gbit/s per core, with the emulator | | 0.48, 0.49, 0.50 | 1.09, 1.09, 1.10 |
+| p99 lag, ms | 5 | 1.9, 0.7, 0.8 | 0.6 in each |
+
+The rest is from the run with the worst mean.
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 22 s | 68 s | 95 s | |
+| First byte | 22 s | 68 s | 95 s | 0.15 / 0.79 s |
+| Half | 78 s | 124 s | 134 s | 48 / 76 s |
+| Installed | 93 s | 138 s | 159 s | 63 / 99 s |
+| Routers' caches filled | 50 s | 76 s | 87 s | |
+
+| Up to the 90% | |
+|---|---|
+| Consoles received at the rate of their own links | 46.7% of their time |
+| ... waited in their router's order | 42.8% |
+| ... were below their rate at a full port | 9.0% |
+| ... waited for a router that was down / fetching / anything else | 0.6 / 0.2 / 0.7% |
+| Ports were full | 85% |
+| Cores: user / kernel / disk / withheld by the host / idle | 13.9 / 6.5 / 0 / 0 / 79.6% |
+| CPU time of the whole run: nodes / emulator and consoles | 312 / 737 s |
+
+**Why the last were last.** The tail is 21 s. Five of the last seven were `dsl` consoles. The seven arrived 45 s later than the mean, and their own links needed 31 s more.
+
+**Conclusion.** The gain holds on a seed that nothing was tuned to. At 1.09 Gbit/s per core, 480 TB would cost about 980 core-hours of CPU time (extrapolated).
+
+`3eb285b3` was not part of this comparison. It has no discovery, TCP or `run`, so it needs `--static-consoles` for all versions ([release-run.md](../docs/release-run.md#on-one-machine)).
+One trial with 72 consoles and 24 MB was valid, and no fetch failed; its mean was 2.24 times the ordered schedule's, and it sent 1.77 bytes per content byte.
