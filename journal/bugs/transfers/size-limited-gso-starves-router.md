@@ -14,7 +14,7 @@ timeouts back off, so it needed many seconds to lose that many. The higher limit
 
 The tests are in `SegmentationValidatorTest`. A card that fails during a session still needs 256 losses.
 
-## A limit on the message size (open)
+## A limit on the message size (fixed)
 
 `size_limited_gso_starves_router` passes pairs and drops longer messages. One run each, 100 MB through a cold router:
 
@@ -23,4 +23,6 @@ The tests are in `SegmentationValidatorTest`. A card that fails during a session
 | Time | 1.4 s | 11 MB in 30 s | 3.6 s | 1.9 s | 1.6 s |
 
 The probe is a pair, so it validates this path. Short messages also arrive between the lost ones, which then look like congestion instead of one long run of losses.
-A fix probably has to keep a segment limit per face, and compare the loss of messages above and below it. That was not tried.
+
+`MessageSizeValidator` samples one burst per round trip. A full queue usually passes a part of a burst, and this fault none. After 8 samples that were lost whole, with no delivered one as long, bursts of that length leave unsegmented.
+Splitting them at the limit would save CPU time on such a path, but needs a boundary in `SendBatch`. The case's 30 MB now take 1.5 s (real processes on a busy machine, one run).
