@@ -56,6 +56,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Dead source ports and lost segmented messages](defective-paths.md)
 - [TCP where UDP is blocked](tcp-transport.md)
 - [Passing HTTP proxies](http-proxies.md)
+- [Handshakes at tiny shares](tiny-shares.md)
 - [The codec](codec.md)
 - [Source segments first](slice-coding.md)
 - [Locating wrong slices](error-location.md)

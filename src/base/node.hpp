@@ -46,6 +46,9 @@ class ConnectionDriver {
   /// because a gateway tracks each port for minutes. A driver that cannot choose them sends nothing.
   virtual void send_syn_probe(const NetworkPath& /*path*/) {}
 
+  /// Returns whether the neighbor has answered the SYN of the connection, which is still open.
+  virtual bool is_connected(ConnectionId /*connection_id*/) { return false; }
+
   /// The datagrams that the connection has not delivered yet can be lost. It may be closed already.
   virtual void close_connection(ConnectionId connection_id) = 0;
 

@@ -11,6 +11,10 @@ constexpr double kMinCertainLossPps = 100;
 /// A path that has had no progress for this long connects to all of its routers.
 constexpr Duration kMaxOutageDuration = 10s;
 
+/// A face at a port that drops nine in ten Data packets delivers within this time. It leaves TCP a third of
+/// the default timeout of a fetch.
+constexpr Duration kMaxDeliveryGap = 20s;
+
 /// A UDP session that has delivered nothing may be losing its large Control packets.
 bool is_session_impaired(TimePoint now, const Endpoint& udp) {
   const bool is_loss_certain =
@@ -106,6 +110,8 @@ bool EndpointRace::may_race(TimePoint now, const Endpoint& endpoint) const {
     return std::ranges::any_of(table_->get_endpoints(),
                                [](const Endpoint& other) { return other.is_open() && other.is_tcp(); });
   }
+  // At a tiny share, UDP delivers with long gaps, and handshakes would lengthen them.
+  if (!table_->has_handshake_credit() && now < udp.progress_time + kMaxDeliveryGap) return false;
   // A router that responds and loses nothing waits for its upstream, over any transport.
   return !udp.face.status.is_quarantined && (!is_udp_responding(udp) || is_session_impaired(now, udp));
 }

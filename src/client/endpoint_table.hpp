@@ -78,6 +78,7 @@ class EndpointTable {
   [[nodiscard]] const Endpoint& get_other_transport(const Endpoint& endpoint) const;
   [[nodiscard]] const FaceInfo& get_face(const Endpoint& endpoint) const;
   [[nodiscard]] bool has_faces() const { return !open_endpoints_.empty(); }
+  [[nodiscard]] bool has_handshake_credit() const { return faces_->has_handshake_credit(); }
   [[nodiscard]] Duration get_max_rtt() const;
   [[nodiscard]] double get_goodput_pps() const;
 

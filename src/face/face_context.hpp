@@ -8,6 +8,7 @@
 #include "face/face_options.hpp"
 #include "face/pacer.hpp"
 #include "face/session_limits.hpp"
+#include "face/tcp/handshake_budget.hpp"
 #include "face/udp/probe_limiter.hpp"
 #include "identity/revocation.hpp"
 #include "wire/handshake_packet.hpp"
@@ -90,7 +91,8 @@ struct FaceContext {
   Random random;
   HmacContext hmac;
   FaceCounters counters;
-  ProbeLimiter probe_limiter;  ///< Limits nothing unless the role is kClient.
+  ProbeLimiter probe_limiter;        ///< Limits nothing unless the role is kClient.
+  HandshakeBudget handshake_budget;  ///< The same.
   BurstScaler burst_scaler;
   RatePool client_rate_pool;
   RatePool peer_rate_pool;

@@ -252,6 +252,10 @@ void FaceTable::delay_connection_race(FaceId face_id, TimePoint start_time) {
   if (Face* face = implementation_->registry.find_face(face_id)) face->connection_race_time = start_time;
 }
 
+bool FaceTable::has_handshake_credit() const {
+  return implementation_->context.handshake_budget.has_credit();
+}
+
 void FaceTable::send_syn_probe(FaceId face_id) {
   if (const Face* face = implementation_->registry.find_face(face_id))
     implementation_->tcp_endpoint.queue_syn_probe(face->info.path);

@@ -57,6 +57,9 @@ class FaceTable final : public Node {
   /// The next poll() calls ConnectionDriver::send_syn_probe() for the router of a TCP face.
   void send_syn_probe(FaceId face_id);
 
+  /// See HandshakeBudget.
+  [[nodiscard]] bool has_handshake_credit() const;
+
   /// The next poll() notifies the neighbor, ends the session and removes the face.
   void close_face(FaceId face_id);
 

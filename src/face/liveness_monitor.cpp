@@ -9,7 +9,7 @@ LivenessMonitor::Action LivenessMonitor::poll(TimePoint now, Duration reply_time
     next_probe_time_ = now + sample_outage_probe_interval(random);
     return now >= expiry_time_ ? Action::kExpire : Action::kProbe;
   }
-  if (sent_probe_count_ == policy_.probe_count) {
+  if (sent_probe_count_ >= policy_.probe_count) {
     expiry_time_ = now + policy_.expiry;
     return Action::kDeclareSilent;
   }

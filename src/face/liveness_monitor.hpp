@@ -40,6 +40,7 @@ class LivenessMonitor {
     return was_silent;
   }
 
+  void set_policy(const LivenessPolicy& policy) { policy_ = policy; }
   void set_has_open_requests(bool has_open_requests) { has_open_requests_ = has_open_requests; }
   Action poll(TimePoint now, Duration reply_timeout, Random& random);
 

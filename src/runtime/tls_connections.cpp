@@ -59,6 +59,11 @@ void TlsConnections::add_connection(const NetworkPath& path, std::unique_ptr<Str
   unflushed_ids_.push_back(path.connection_id);
 }
 
+bool TlsConnections::is_connected(ConnectionId connection_id) {
+  const Connection* connection = find_connection(connection_id);
+  return connection != nullptr && connection->stream.has_sent_bytes();
+}
+
 void TlsConnections::close_connection(ConnectionId connection_id) {
   frame_allocated_datagrams();
   if (Connection* connection = find_connection(connection_id)) {

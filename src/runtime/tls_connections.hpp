@@ -38,6 +38,7 @@ class TlsConnections : public DatagramSink, public ConnectionDriver {
   MutableByteSpan allocate_datagrams(const NetworkPath& path, size_t size_bytes, size_t count) final;
   ConnectionDriver* get_connections() final { return this; }
   ConnectionId open_connection(const NetworkPath& path, SegmentSize segment_size) final;
+  bool is_connected(ConnectionId connection_id) final;
   void close_connection(ConnectionId connection_id) final;
   size_t get_writable_bytes(ConnectionId connection_id) final;
   std::vector<ConnectionEvent> take_events() final { return std::exchange(events_, {}); }

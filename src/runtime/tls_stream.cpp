@@ -101,7 +101,9 @@ bool TlsStream::flush() {
   if (ciphertext_.empty()) return true;
   const std::optional<size_t> sent_bytes = socket_->send_bytes(ciphertext_);
   if (!sent_bytes) return false;
-  if (*sent_bytes > 0) ciphertext_ = Bytes(ciphertext_.begin() + *sent_bytes, ciphertext_.end());
+  if (*sent_bytes == 0) return true;
+  has_sent_bytes_ = true;
+  ciphertext_ = Bytes(ciphertext_.begin() + *sent_bytes, ciphertext_.end());
   return true;
 }
 

@@ -32,6 +32,9 @@ class TlsStream {
 
   [[nodiscard]] StreamSocket& get_socket() const { return *socket_; }
   [[nodiscard]] bool has_started_handshake() const;
+
+  /// A socket accepts no bytes before it is connected.
+  [[nodiscard]] bool has_sent_bytes() const { return has_sent_bytes_; }
   [[nodiscard]] size_t get_backlog_bytes() const { return plaintext_.size() + ciphertext_.size(); }
 
   /// Returns whether flush() must be called again when the socket is writable.
@@ -43,6 +46,7 @@ class TlsStream {
   Bytes plaintext_;
   Bytes ciphertext_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  bool has_sent_bytes_ = false;
 };
 
 }  // namespace rankcast

@@ -55,6 +55,11 @@ ConnectionId TcpModel::open_connection(const NetworkPath& path, SegmentSize segm
   return connection.path.connection_id;
 }
 
+bool TcpModel::is_connected(ConnectionId connection_id) {
+  const auto entry = connections_.find(connection_id);
+  return entry != connections_.end() && entry->second.expiry_time != kNoDeadline;
+}
+
 void TcpModel::close_connection(ConnectionId connection_id) {
   const auto entry = connections_.find(connection_id);
   if (entry == connections_.end()) return;

@@ -37,6 +37,7 @@ class TcpModel final : public ConnectionDriver {
   void send_syn_probe(const NetworkPath& path) override {
     close_connection(open_connection(path, SegmentSize::kDefault));
   }
+  bool is_connected(ConnectionId connection_id) override;
   void close_connection(ConnectionId connection_id) override;
   size_t get_writable_bytes(ConnectionId connection_id) override;
   std::vector<ConnectionEvent> take_events() override;

@@ -100,6 +100,14 @@ TEST_F(TcpConnectionsTest, DeliversDatagramsOfEverySizeInOrder) {
   EXPECT_THAT(server.closed_ids, ElementsAre(server.last_path.connection_id));
 }
 
+TEST_F(TcpConnectionsTest, IsConnectedFromTheHandshakeUntilItCloses) {
+  start_server();
+  const ConnectionId connection_id = establish_connection().connection_id;
+  EXPECT_TRUE(client.connections.is_connected(connection_id));
+  client.connections.close_connection(connection_id);
+  EXPECT_FALSE(client.connections.is_connected(connection_id));
+}
+
 TEST_F(TcpConnectionsTest, BlocksUntilTheNeighborReads) {
   start_server();
   establish_connection();

@@ -1,4 +1,4 @@
-# Open: a crowd that arrives at tiny shares collapses the port
+# A crowd that arrived at tiny shares collapsed the port
 
 **Fault.** If a crowd arrives at a port with less than about 50 kbit/s per console, the port stays overloaded, and passes mostly small packets.
 
@@ -12,6 +12,7 @@
 Simulated, 251 of 300 consoles failed at 12 Mbit/s, 9 of 100 at 5 Mbit/s, and none of 100 at 10 Mbit/s. An established crowd of 100 survived 60 s at 2 Mbit/s.
 
 **Cause.** The runs without TCP point to the fallback. A console that loses all of its Data packets races TCP connections, whose handshakes take the port from the Data of the others.
-We did not trace the packets.
 
-**Test.** `tiny_shares_collapse_port`, which is expected to fail.
+**Fix.** A [budget for handshakes](../../tiny-shares.md).
+
+**Test.** `tiny_shares_collapse_port`.

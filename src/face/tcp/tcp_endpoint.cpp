@@ -19,6 +19,9 @@ constexpr size_t kSmallSegmentIndex = 2;
 constexpr Duration kAttemptTimeout = 7s;
 constexpr size_t kMaxOpenAttemptCount = 16;
 
+/// Without credit in the HandshakeBudget, no attempt follows a connected one sooner.
+constexpr Duration kMinAttemptSpacing = 1s;
+
 /// kMaxOpenAttemptCount does not evict this many oldest attempts, so that a slow handshake can finish.
 constexpr int kRetainedAttemptCount = 3;
 
@@ -30,6 +33,12 @@ constexpr Duration kAssumedClientRtt = 100ms;
 
 TcpHello make_tcp_hello(const FaceTableOptions& options) {
   return {.node_id = options.node_id, .parameters = options.client_parameters};
+}
+
+bool has_udp_session(const FaceRegistry& registry) {
+  return std::ranges::any_of(registry.list_faces(), [&](FaceId face_id) {
+    return registry.find_face(face_id)->udp_transport != nullptr;
+  });
 }
 
 }  // namespace
@@ -155,8 +164,11 @@ void TcpEndpoint::begin_poll(TimePoint now, DatagramSink& sink) {
 }
 
 void TcpEndpoint::finish_poll(DatagramSink& sink) {
-  for (const ConnectionId connection_id : discarded_ids_)
-    sink.get_connections()->close_connection(connection_id);
+  for (const ConnectionId connection_id : discarded_ids_) {
+    ConnectionDriver& driver = *sink.get_connections();
+    if (driver.is_connected(connection_id)) context_->handshake_budget.count_handshake();
+    driver.close_connection(connection_id);
+  }
   discarded_ids_.clear();
 }
 
@@ -171,7 +183,17 @@ TimePoint TcpEndpoint::poll_face(TimePoint now, Face& face, DatagramSink& sink) 
   if (now < attempts.next_time) return attempts.next_time;
 
   attempts.next_time = std::max(now + kAttemptInterval, face.connection_race_time);
-  const bool is_fast = attempts.interval_count >= attempts.backoff_end_interval &&
+  const auto count_connected_attempts = [&](Duration max_age) {
+    return std::ranges::count_if(attempts.start_times, [&](const auto& attempt) {
+      return now < attempt.second + max_age && driver->is_connected(attempt.first);
+    });
+  };
+  const bool has_credit = context_->handshake_budget.has_credit(count_connected_attempts(kAttemptTimeout));
+  // A client without UDP would starve while it waits for a kernel that has backed off.
+  if (!has_credit &&
+      count_connected_attempts(has_udp_session(*registry_) ? kAttemptTimeout : kMinAttemptSpacing) > 0)
+    return attempts.next_time;
+  const bool is_fast = has_credit && attempts.interval_count >= attempts.backoff_end_interval &&
                        attempts.fast_interval_count < kFastIntervalCount;
   attempts.fast_interval_count += is_fast ? 1 : 0;
   const size_t cycle_index = attempts.interval_count++ % kIntervalsPerCycle;

@@ -3,13 +3,23 @@
 namespace rankcast {
 namespace {
 
+// Silence outlasts four retransmission timeouts that double from 200 ms.
+constexpr Duration kSlowProbeInterval = 1s;
+constexpr int kSlowProbeCount = 3;
+
 /// A loss burst lasts for a number of packets, so the probes are as frequent as over UDP.
 /// Silence outlasts two retransmission timeouts. After an outage, a new connection is faster than the
 /// exponential backoff of the old one, so the expiry is short.
-LivenessPolicy make_tcp_liveness(Duration idle_timeout) {
+LivenessPolicy make_tcp_liveness(Duration idle_timeout, const HandshakeBudget& budget) {
   LivenessPolicy policy = make_client_liveness(idle_timeout);
   policy.probe_count = static_cast<int>(500ms / policy.probe_interval);
   policy.expiry = 2s;
+  if (!budget.has_credit()) {
+    // Each probe costs the router's port an acknowledgement and a Pong, and silence cancels the slices that
+    // wait in the router's kernel.
+    policy.active_interval = policy.probe_interval = kSlowProbeInterval;
+    policy.probe_count = kSlowProbeCount;
+  }
   return policy;
 }
 
@@ -33,7 +43,7 @@ TcpTransport::TcpTransport(TimePoint now, FaceContext& context, FaceId face_id, 
       info_(&info),
       listener_(&listener),
       sender_(context, info, listener),
-      liveness_(now, make_tcp_liveness(info.remote_parameters.idle_timeout)),
+      liveness_(now, make_tcp_liveness(info.remote_parameters.idle_timeout, context.handshake_budget)),
       arrival_meter_(info.min_rtt),
       controller_(info.min_rtt) {}
 
@@ -114,6 +124,7 @@ bool TcpTransport::handle_packet(TimePoint now, const TcpData& data) {
     if (data.header.is_application_limited) arrival_meter_.skip_sender_idle_time(now, send_time);
   }
   arrival_meter_.count_slice(now);
+  context_->handshake_budget.count_tcp_slice();
   listener_->handle_slice(now, data.header.request_id, data.slice);
   return true;
 }
@@ -188,6 +199,7 @@ void TcpTransport::poll(TimePoint now, DatagramSink& sink) {
 
 void TcpTransport::poll_liveness(TimePoint now) {
   using enum LivenessMonitor::Action;
+  liveness_.set_policy(make_tcp_liveness(info_->remote_parameters.idle_timeout, context_->handshake_budget));
   liveness_.set_has_open_requests(listener_->has_open_requests());
   const auto action =
       liveness_.poll(now, limit_queue_delay(rtt_.get_timeout(), info_->min_rtt), context_->random);

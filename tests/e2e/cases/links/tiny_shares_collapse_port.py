@@ -1,5 +1,5 @@
-"""Detects this fault in the simulator: at a share of 15 kbit/s per console, the port stays overloaded and
-passes hardly any Data.
+"""Detects this fault in the simulator: at a share of 15 kbit/s per console, TCP handshakes fill the port,
+and it passes hardly any Data.
 
 Expected: each fetch succeeds; equal shares need about 45 s. CONTROL=1 uses a port of 10 Mbit/s.
 """
