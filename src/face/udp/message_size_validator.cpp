@@ -8,7 +8,7 @@ namespace {
 // A full port that drops half of all bursts loses this many samples in a row with a probability of 0.4%.
 constexpr int kMaxLostSamples = 8;
 
-constexpr uint64_t kFirstProbeDistance = 64;
+constexpr uint64_t kFirstLongBurstDistance = 64;
 constexpr int kMaxProbeDoublings = 14;
 
 }  // namespace
@@ -36,7 +36,7 @@ void MessageSizeValidator::finish_sample(bool is_lost) {
     min_lost_size_ = std::min(min_lost_size_, sample_size_);
     if (lost_sample_count_ < kMaxLostSamples + kMaxProbeDoublings) ++lost_sample_count_;
     next_probe_number_ =
-        reported_count_ + (kFirstProbeDistance << std::max(lost_sample_count_ - kMaxLostSamples, 0));
+        reported_count_ + (kFirstLongBurstDistance << std::max(lost_sample_count_ - kMaxLostSamples, 0));
   } else if (sample_size_ >= min_lost_size_) {
     min_lost_size_ = UINT8_MAX;
     lost_sample_count_ = 0;
