@@ -112,3 +112,8 @@ Four routers that each cache a third of a release, and 16 consoles that list all
 
 We kept neither. The faces of one link keep whatever shares they have, so one router delivered 83% to a console, far beyond its cache. With fixed quarters, a face that has no work loses its rate and is closed, and its
 quarter moves to the others. The goal of 1.15 would need the consumer to set the rates of faces, and four faces per console. Peers need neither.
+
+## The backlog from before a router is scarce
+
+A console kept 8 of its waiting requests when its router became scarce. After a cold restart, those of 30 consoles are 240 different generations, or 4 s of the uplink.
+With 2, the p95 stretch of that crowd fell from 1.23, 1.19, 1.20 and 1.23 to 1.23, 1.15, 1.14 and 1.13.

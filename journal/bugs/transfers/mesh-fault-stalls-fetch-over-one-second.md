@@ -19,3 +19,5 @@ Case: `mesh_fault_stalls_fetch_over_one_second`. It is open. A sweep of `RandomM
 The first would trade a short delay for a wrong version. The second would raise the load of every outage for 1 mesh in 2,000, and a loss burst has no maximum length.
 
 No rule of the consumer can close these gaps: in the first three it has nothing left to request, and in the last it has no session. After later changes, two of the four seeds still fail, with 1.37 and 2.15 s; we did not trace them again.
+
+With the present request order, seed 1517 passes, and the first three have gaps of 1.07, 1.31 and 1.22 s.

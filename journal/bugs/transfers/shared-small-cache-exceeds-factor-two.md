@@ -15,7 +15,7 @@ The spare slices of [the case with one console](small-cache-exceeds-factor-two-u
 
 ## Fix
 
-A router whose misses wait for memory requests spare slices together with the generation: the mean loss of a stripe plus two standard deviations. It does so only on a lossy link with spare capacity,
+A router whose misses wait for memory requests spare slices together with the generation: the mean loss of a stripe plus two standard deviations. It does so only on a link with at least 5% loss and spare capacity,
 whose round trip is longer than the transfer of a generation.
 
 | `shared_small_cache_exceeds_factor_two`, 4 seeds; 6.1 s without loss | Slowest fetch, s |
@@ -27,3 +27,6 @@ whose round trip is longer than the transfer of a generation.
 | Plus three | 10.3 to 11.3 |
 
 The uplinks carry no more than before, because fewer repairs and their spares follow. With one parent, whose link is full, the time is unchanged and the uplink carries up to 9% more.
+
+The first version also requested them with each retry, in start-up, from quarantined neighbors and beside expedited requests, which they passed.
+[A sweep](ordered-origin-answers-time-out-expedited-miss.md#the-sweep-still-fails-for-some-traces) then failed in 3 of 600 timings. With those exceptions, the slowest fetch takes 10.8 to 11.1 s.
