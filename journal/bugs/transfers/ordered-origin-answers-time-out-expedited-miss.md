@@ -23,7 +23,7 @@ The expedited generation reached the router 3.6 s earlier, and the fetch succeed
 ## The sweep still fails for some traces
 
 Three later versions failed in 3, 1 and 1 of the 600 timings. We narrowed two new rules for small caches between them, partly to keep them out of this scenario, but the last failure also occurred with those rules disabled.
-It vanished after unrelated changes. So any new trace has about one failing timing in 600, and a pass of the sweep does not show that the fault is gone.
+After unrelated changes it vanished, and timing 114 failed instead. The case is an expected failure again. So any new trace has about one failing timing in 600, and a pass of the sweep does not show that the fault is gone.
 
 We traced one failure. Faults use up the first 7 s of the console's 12. The intact router then fills its window on a link that delivers about 100 slices per second, while the rate is still overestimated.
 An expedited request waits 8 s behind those of four other generations, because the origin answers in order. Cancelling ordinary requests ahead of an expedited one might fix that; we did not build it.
