@@ -100,3 +100,11 @@ Measured on real processes, one run each.
 | A router dies together with its validator, and another region has `--overflow-limit 0` | Exit 3, for an hour | 0.1 s | The validator's parents withdraw the announcement |
 | Consoles cannot use an announced router of their full region. Without it, the last one takes 15 to 19 s | 52 to 65 s | 27 to 31 s | A notice lists further offers |
 | Two fetches join six in the background. Equal shares take 20 s | 50 and 63 s | 19 and 20 s | Background fetches come last |
+
+## Results
+
+Seeds 3001 to 3100 ran once, after the last change. Their median is **1.116, which misses 1.10**, and 5 have a p99 above 1.20, at most 1.26. All five have a load of at most 4.
+On 99 of them, the earlier build has a median of 1.108 and 8 such seeds, at most 1.46; this one has 1.114 and 5. The builds also differ by changes to the transport.
+The main job has a mean of 1.096 and a p99 of 1.15, and had a mean of 1.093.
+
+Not changed: consoles behind full aggregation links, routers whose uplink is the limit, crowds behind FQ-CoDel or with only TCP, and the traffic of a waiting console.
