@@ -135,6 +135,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Libraries and operations
 
 - [One client library for three platforms](client-library.md)
+- [HTTPS mirrors](mirrors.md)
 - [Several titles under one rate limit and one budget](fetch-queue.md)
 - [Assumptions about libraries](library-versions.md)
 - [The admin endpoint](admin-endpoint.md)

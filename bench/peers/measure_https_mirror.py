@@ -140,7 +140,8 @@ def measure_crowd(arguments: argparse.Namespace, seed: int) -> None:
     arrivals_s = [generator.uniform(0, CROWD_ARRIVAL_DURATION_S) for _ in range(console_count)]
     with contextlib.ExitStack() as cleanup:
         site = Site(cleanup, CROWD_SIZE_BYTES, [CROWD_LINK] * console_count, seed)
-        site.start_router(f"--egress-limit={CROWD_PORT_MBPS}Mbit/s", f"--admin={ADMIN_ADDRESS}")
+        site.start_router(f"--egress-limit={CROWD_PORT_MBPS}Mbit/s", f"--admin={ADMIN_ADDRESS}",
+                          f"--service={arguments.service}")
         alone_time_s = site.run_fetch(CONTENT_NAME, "alone")["time_s"]
 
         def run_console(index: int) -> dict[str, Any]:
@@ -180,6 +181,7 @@ def main() -> None:
     parser.add_argument("--transfer-time", type=float, default=TRANSFER_TIME_S, help="at the link's rate")
     parser.add_argument("--max-wait", type=float, default=MirroredContent.max_wait_s)
     parser.add_argument("--tcp", choices=["bbr", "cubic"], default=Site.tcp_algorithm)
+    parser.add_argument("--service", choices=["ordered", "equal"], default="ordered")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
