@@ -60,3 +60,15 @@ A transfer pays nothing measurable, although the runs differ by more than the 2%
 | No series of repeats for the gate's messages on a busy router | 19,500 to 19,800 resolved in the same runs. Kept |
 | Sparse Hellos from a console with a token | Built and dropped, because the router's [filter of Hellos](handshake-storm.md) does that only under load |
 | **A delegated RSA-2048 key for each process of the login service** | `openssl speed` gives 16 µs for a verification, and 260 µs for a signature. A token grows by 530 bytes. Kept. The issuer key, the restriction and the mirror's keys stay as they were |
+
+With the delegated key and the filter of Hellos together (`135e940f`), measured in the same way. Their separate gains on 8 workers are not measured.
+
+| Consoles | Cores, over the run | Time to the resolved name, median and p99 | Unresolved at the end |
+|---|---|---|---|
+| 40,000 public ones in 2 s; a run of 2.2 s | 4.0 | 0.08 s, 0.15 to 0.19 s | 0 |
+| The same with tokens | 6.1 to 6.4 | 0.13 to 0.14 s, 0.24 to 0.25 s | 9 to 15 |
+| 64,000 with tokens in 3.2 s; a run of 4 s | 5.5 to 6.0 | 0.13 to 0.15 s, 0.24 to 0.32 s | 0 |
+| 30,000 with tokens in 2 s; a run of 2.6 s | 4.3 to 4.4 | 0.12 s, 0.22 to 0.23 s | 0 |
+
+The goal is met, with little room. A token adds about 120 µs, of which the two OpenSSL calls should be half, and the packets of the further round trip the rest. The generator sent 3 to 11% of its packets over 5 ms late.
+Tokens of `rankcast token issue` still cost an Ed25519 verification each. Verification runs on the workers, so a storm above the limit delays their transfers.
