@@ -1,6 +1,6 @@
 # A storm of handshakes
 
-The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **The first is met with a filter for Hellos, and the second only on average over the storm.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
+The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **The first is met with a filter for Hellos, and the second is missed in two of three runs.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
 The busiest router of a release gets a few new consoles per second. After a restart it gets up to 3,300 at once, but those send sparse Hellos.
 
 ## Profile
@@ -28,6 +28,7 @@ Real processes, 8 workers on idle cores without GFNI, two runs each. Transfers h
 | Unchanged | 0.22, 0.20 | 27 and 19; 29 and 23 | 4.46 |
 | `MALLOC_TOP_PAD_` of 32 MiB, which saves one `mprotect` per console | 0.24, 0.22 | 29 and 21; 30 and 22 | 4.36 |
 | ... with a socket filter that drops 3 of 4 Hellos, and no series of repeats above a load of 50% | 0.076, 0.077 | 34 and 30; 33 and 30 | 4.02 |
+| **The final filter and rule**, without the padded heap; 3 runs on another such machine | 0.081, 0.078, 0.080 | 26.4, 26.8 and 32.1 in the worst second; 31.1, 31.7 and 33.9 over 3 s | |
 
 | Each by itself, on a busy Zen 5 machine | Cores for 2,500 handshakes per second and worker | Kept |
 |---|---|---|
