@@ -98,6 +98,8 @@ We had expected the first change to do it alone. In seed 2 of the third row, one
 The final rules reach 1.25 to 1.30 on seeds 9 to 12. Half of the rest is the first 3 s, in which all routers fetch the start of the content.
 Behind a scarce cache, consoles keep their own cursors: the latest miss raised the worst of 32 mixed consoles from 1.26, 1.21, 1.14 and 1.24 to 1.24, 1.38, 1.19 and 1.32.
 A path does not keep routers whose cache is scarce, because in a large release that is every router, and each console would hold four sessions.
+On real processes, 10 consoles of 25 to 60 Mbit/s fetched 100 MB over four uplinks of 12 Mbit/s. Old and new ran at the same time, on two cores each, with three seeds. The mean stretch fell from 1.35, 1.40 and 1.36
+to 1.26, 1.29 and 1.26. The worst went from 1.59, 1.49 and 1.50 to 1.44, 1.57 and 1.42.
 A scaled copy with 8 to 12 consoles hardly shows the fault, so the test `thin_uplinks_do_not_add_up` has the full size.
 
 ## The caches of a site without peer links
