@@ -98,6 +98,24 @@ A model read each removed or changed line of an existing test. It had written on
 | `LateReadersJoin...`, `EdgesAgreeOnTheParents...`, `FalseDeclarations...`, `OrdersTrees`, `WaitingConsolesNoticeADeadRouter` | Tighter limits; two more cases must pass | Stricter |
 | `second_restore_drops_withdrawal_at_routers`, `test_prefetch_warms_all_routers...` | The setup counts only `imported` rows; an unlisted router that is too small | The same verdict; stricter |
 
+## Changes since 0d483f99
+
+A model that wrote none of the changes read each removed or changed line of an existing test. It did not run them, so the counts of runs are their authors'.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ordered_origin_answers_time_out_expedited_miss` | An expected failure again, after 1 to 3 of its 600 timings had failed | **Weaker.** The seed and limits are the same, and [the fault](bugs/transfers/ordered-origin-answers-time-out-expedited-miss.md) is not fixed. CI now accepts any number of violations of any kind in the sweep. It should accept only a few timeouts |
+| `test_run_has_router_limits_added_loss...` | After one failure, its disk tier and that assertion moved to `test_run_has_a_disk_tier`, with one router | **Weaker.** The size limit is the same, but the disk tier no longer runs beside added loss and an egress limit. The original test can keep the tier without the assertion. The cause, a console that prefers the other router, is plausible, but 30 runs did not reproduce it |
+| `test_package.py` | 900 s instead of 120 s for `scripts/package`, `scripts/demo` and `lintian`, after two timeouts on an overloaded machine | **Weaker in time only.** The assertions are the same, and a hang still fails. But the 120 s also limited the demo's fetch of 5 MB; a separate build before it would restore that. The launchers now also fetch from a mirror |
+| `PlacementTest.EqualPortsGiveShards...` | Replaced when [its placement was removed](cluster-runs.md#placement) | Intended, and exact for 4 shards. **Weaker** for 2 and 6 shards, where it no longer checks that a shared link is on its clients' shard |
+| `syn_probes_exhaust_connection_limit` | A set of source ports instead of `ct count`, after 6 of 156 runs had failed | Stricter: the limit, outage and timeout are the same, and one refused packet now fails it. A client with a new port for each probe failed 6 of 6 runs |
+| `test_runbook`, `test_release_night.py` | They run the new guides, and the first became `test_guides.py` | As strict: every assertion remains. Only the second still upgrades the fleet after a rollback |
+| `test_monitoring.py` | It reads `monitoring.md` instead of `deployment.md` | As strict: that page has every metric of the old one |
+| `ReferralTest`, `AvailabilityMessageTest`, `RolloutTest`, `test_overflow.py` | More fields and assertions | Stricter |
+| `known_failures.txt` of `links` and `records` | Four fixed cases left it, and the new `policed_console_finishes_late` entered it | Stricter: the four cases are unchanged |
+| `scripts/test`, `conftest.py`, `ordered_service_test.cpp` | No inherited proxy variables; a new parameter | The same inputs and assertions |
+| `HashPairTest`, `SimulatedMirror`, `test_audit_log.py`, `test_mirrors.py`, all new since that commit | A later start of the pairs; 8 connections with the same total rate; a wait for three records instead of one; a wait for a more specific message | The same limits and expected values |
+
 ## Seeded tests
 
 Most `SEEDED_TEST`s had no fatal assertion. Now every seed must show:
