@@ -36,8 +36,8 @@ std::string describe_request(const FaceInfo& publisher, const NameRecord& record
       record);
 }
 
-VoteResultSender CommitLog::log_when_granted(const FaceInfo& publisher, const NameRecord& record,
-                                             VoteResultSender send_result) {
+VoteResultSender CommitAuditLog::log_when_granted(const FaceInfo& publisher, const NameRecord& record,
+                                                  VoteResultSender send_result) {
   if (is_internal_name(record.get_name())) return send_result;
   const std::string line = describe_request(publisher, record);
   return [this, line, send_result = std::move(send_result)](const VoteResult& result) {

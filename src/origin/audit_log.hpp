@@ -14,7 +14,7 @@ void log_stored_change(const NameRecord& record);
 /// key.
 std::string describe_request(const FaceInfo& publisher, const NameRecord& record);
 
-class CommitLog {
+class CommitAuditLog {
  public:
   /// Returns a function that calls `send_result`, and that logs the first grant of the commit.
   VoteResultSender log_when_granted(const FaceInfo& publisher, const NameRecord& record,

@@ -234,7 +234,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   RecoveryService recovery_;
   PublishService publish_service_;
   GenerationServer server_;
-  CommitLog commit_log_;
+  CommitAuditLog commit_log_;
   bool may_have_orphans_ = store_.get_record_files().has_unverified_content();
   bool has_new_vote_request_ = false;
   TimePoint poll_time_;
