@@ -176,3 +176,12 @@ We had guessed that the cores would be the limit, and had balanced them. They we
 
 So the placement by port rates was removed, and only overflow and the backbone cross. That also makes delay cheap, because a link to another region has 30 ms more to absorb it.
 The price is a milder skew: the busiest region has 31% of its zone's consoles instead of 41%, which one machine could not emulate. The preset for 32 cores keeps 41%.
+
+### The run
+
+[where-the-time-goes.md](where-the-time-goes.md#a-tenth-of-the-release-8e658e1f-invalid) has the result. It cost 388 core-hours, against an estimate of 300, because its tail took 1,000 s more. The two pilots cost 9.
+
+- We went from 4 machines to 32 without a short trial. The pilots had about 2% of steal time; the 32 machines had 13%, and single ones 40 to 65% for minutes. A trial would have shown that for 12 core-hours.
+- Touching 26 GB took 3.3 s per GB on each machine, and did not help, because freed pages return to the host. Many machines lagged by 10 to 40 ms at a light load while the caches filled. `router --reserve-cache` keeps the pages; it is untested there.
+- The tunnel repeated lost frames, and still lost 0.26% of the packets, most of them on the machines that lagged.
+- For the last 1,000 s, 23 of the 32 machines had no fetch, and had to keep running for their routers.

@@ -166,3 +166,5 @@ Such a run measures nothing, so the case now skips, as others do on a slow host.
 `968c958` fails the last two tests. The first version of the runbook test passed on it, because idle content without hits leaves a cache first. With hits, it failed in 4 of 15 runs
 of the present code too: consoles that missed the previous version right after the prefetch evicted some of the new one. The manual protects that only until the job ends, so the test
 checks the first prefetch without consoles, and repeats it with them. It then passed 15 of 15 runs, 10 of them under ASan or TSan.
+
+The four weaker tests were then changed as the review proposed, and nobody has checked those changes. The expected failure now permits only 3 timeouts and no other violation.

@@ -174,3 +174,50 @@ The rest is from the run with the worst mean.
 
 `3eb285b3` was not part of this comparison. It has no discovery, TCP or `run`, so it needs `--static-consoles` for all versions ([release-run.md](../docs/release-run.md#on-one-machine)).
 One trial with 72 consoles and 24 MB was valid, and no fetch failed; its mean was 2.24 times the ordered schedule's, and it sent 1.77 bytes per content byte.
+
+## A tenth of the release (`8e658e1f`), invalid
+
+`run_release.py shard tenth`, seed 1, once, on real processes on 32 shared virtual machines with 8 cores: 8,000 consoles fetched **6 GB** each through 71 routers, 48 TB in all, of which 6.4 TB crossed between machines.
+No fetch failed, and no byte was wrong. **The run is invalid**: its p99 lag was 65 ms (limit 5), and it lost 0.26% of the packets between machines (limit 0.1%). 31 of the 32 shards exceeded a limit.
+
+| | Measured | Limit | Ratio | Goal |
+|---|---|---|---|---|
+| Mean fetch | 1,566 s | 1,309 s, ordered; equal shares need 1,884 s | **1.196** | 1.15 |
+| p99 of a fetch over its pooled fair time | | | **1.59** | 1.25 |
+| First arrival to last console | 5,130 s | 4,092 s | 1.25 | |
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 610 s | 1,701 s | 2,400 s | |
+| First byte | 611 s | 1,701 s | 2,400 s | 0.18 / 1.1 s |
+| Half | 1,932 s | 3,207 s | 4,643 s | 1,154 / 2,487 s |
+| Installed | 2,353 s | 3,700 s | 5,130 s | 1,557 / 3,326 s |
+| Routers' caches filled | 1,229 s | 1,715 s | 2,580 s | |
+| Machines' fetches installed | 4,014 s | 4,519 s | 5,130 s | |
+
+| Up to the 90% | |
+|---|---|
+| Consoles received at the rate of their own links | 44.3% of their time |
+| ... waited in their router's order | 37.0% |
+| ... were below their rate at a full port | 13.0% |
+| ... waited for a router that was down / fetching / anything else | 0.2 / 0.6 / 4.8% |
+| Ports were full | 66% |
+| Cores: user / kernel / disk / **withheld by the host** / idle | 28.6 / 16.2 / 0 / **13.3** / 41.8% |
+| CPU time: nodes / emulator and consoles | 28 / 83 hours; 3.8 Gbit/s per router core, and 0.96 per core in all |
+| Bytes sent per content byte; over metered links; from other regions | 1.093; 13.5%; 10.4% |
+| Copies that the origins sent, to 7 backbone routers | 8.1 |
+
+**Why the last were last.** The tail is 1,430 s. The 80 worst fetches by their fair time all ran on the three machines with the most lag, and so did 66 of the last 80. Each of those ran the busiest region of its zone.
+
+| p99 lag of the zone's busiest machine, ms | 9 | 11 | 23 | 82 | 105 | 151 | 197 | 310 |
+|---|---|---|---|---|---|---|---|---|
+| The zone's mean over its ordered schedule | 1.14 | 1.10 | 1.15 | 1.17 | 1.15 | 1.29 | 1.22 | 1.36 |
+| Its p99 over the pooled fair time | 1.40 | 1.29 | 1.34 | 1.39 | 1.42 | 1.60 | 1.66 | 2.02 |
+
+No zone met the limit of the p99, and none was valid, so the run does not show whether the design would.
+
+**A state that sustained itself.** The host withheld 45% of one machine's CPU time for about 200 s. The machine then lagged by 60 to 700 ms for more than 38 minutes, with little steal. Its consoles spent 1 to 2% of that time in an order, against 38 to 58% on a similar machine. The router
+that we inspected used a whole core, had 247 active fetches, and sent 12 to 28% more than its port carried. The machine used about twice its earlier CPU time per byte, which kept the lag high.
+[The rule for noisy ports](long-crowds.md) followed from this, and has run only in simulations and on idle machines.
+
+**Conclusion.** Nothing broke in 85 minutes with 6 GB, and the mean was 17% below the limit of equal sharing. A valid run needs machines without steal, or fewer consoles on the busiest ones.

@@ -145,5 +145,5 @@ def test_installed_files_are_hardened(prefix):
 
 
 def test_demo_fetches_an_identical_file():
-    result = run_command(SOURCE_DIRECTORY / "scripts/demo", "5MB", timeout_s=BUILD_TIMEOUT_S)
-    assert "is identical" in result.stdout
+    run_command(SOURCE_DIRECTORY / "scripts/build", timeout_s=BUILD_TIMEOUT_S)
+    assert "is identical" in run_command(SOURCE_DIRECTORY / "scripts/demo", "5MB").stdout

@@ -427,7 +427,8 @@ def test_run_has_tcp_flows_and_offset_clocks(start_run, tmp_path):
 def test_run_has_router_limits_added_loss_and_an_egress_link_between_nodes(start_run):
     fault = make_fault("add_loss", "console", at_s=0, probability=0.1)
     scenario = make_scenario(make_clients("hash_sink"), fault)
-    scenario = scenario.replace("cache_mib = 64", "cache_mib = 64, egress_limit_mbps = 2")
+    scenario = scenario.replace("cache_mib = 64",
+                                "cache_mib = 64, egress_limit_mbps = 2, disk_cache_mib = 16")
     scenario = scenario.replace('role = "origin"', 'role = "origin", egress_link_class = "backbone"')
     scenario = scenario.replace("degree = 2", "degree = 2, egress = true")
     report = start_run(scenario).read_report()

@@ -26,15 +26,19 @@ shared_link_class = "any"
 clients_per_shared_link = 5)")
                                 .value();
   const HopPlan plan = plan_hops(scenario);
-  const Placement placement = place_hosts(scenario, plan, 4, 3);
-  // The regions are in descending order of load.
-  for (size_t index = 0; index < 12; ++index) EXPECT_EQ(placement.host_shard_indices[index], index / 3);
-  EXPECT_EQ(placement.host_shard_indices[12], 3);
-  for (size_t index = 13; index < scenario.hosts.size(); ++index) {
-    const ScenarioLink& link = scenario.links[scenario.hosts[index].link_indices.front()];
-    const size_t shard_index = placement.host_shard_indices[link.upstream_host_index];
-    EXPECT_EQ(placement.host_shard_indices[index], shard_index);
-    EXPECT_EQ(placement.hop_locations[link.shared_link_index.value()].shard_index, shard_index);
+  for (const size_t shard_count : {2, 4, 6}) {
+    const Placement placement = place_hosts(scenario, plan, shard_count, 3);
+    // The regions are in descending order of load.
+    for (size_t index = 0; index < 12; ++index) {
+      EXPECT_EQ(placement.host_shard_indices[index],
+                shard_count >= 4 ? index / 3 : placement.host_shard_indices[index - (index % 3)]);
+    }
+    for (size_t index = 13; index < scenario.hosts.size(); ++index) {
+      const ScenarioLink& link = scenario.links[scenario.hosts[index].link_indices.front()];
+      const size_t shard_index = placement.host_shard_indices[link.upstream_host_index];
+      EXPECT_EQ(placement.host_shard_indices[index], shard_index);
+      EXPECT_EQ(placement.hop_locations[link.shared_link_index.value()].shard_index, shard_index);
+    }
   }
 }
 
