@@ -168,3 +168,5 @@ of the present code too: consoles that missed the previous version right after t
 checks the first prefetch without consoles, and repeats it with them. It then passed 15 of 15 runs, 10 of them under ASan or TSan.
 
 The four weaker tests were then changed as the review proposed, and nobody has checked those changes. The expected failure now permits only 3 timeouts and no other violation.
+
+`small_fetch_exceeds_factor_two_in_burst_loss` became an expected failure after that review, and after it had failed in [3 of 24 runs](bugs/transfers/small-fetch-exceeds-factor-two-in-burst-loss.md). That is **weaker**: 2 to 4 slow fetches of 240 no longer fail CI. Nobody has checked this change.

@@ -53,6 +53,18 @@ fetches of 480, and a second in one of them. Two simulated runs showed the other
 The further Hellos changed the trace of `SatelliteRouterTest`, which failed. It had failed 27 of 60 seeds before, and passed by the luck of its first ones. With a round trip of 1 s, the rate on a full link oscillates between 75 and 100%,
 and a round in a trough made the path keep a second router. Such a link now counts as full for 5 rounds, and 8 of 40 seeds fail.
 
+## Real processes still exceed the simulated share
+
+The case failed once in a full run, so we repeated it on idle cores. Our 480 fetches above had been too few to show this.
+
+| Version | Above 2, of 2,880 | Failed runs, of 12 |
+|---|---|---|
+| 0.4.0 | 4 | 0 |
+| `8e658e1f` | 8 | 1 |
+| `6910a610` | 7 | 2 |
+
+These counts do not show a regression, nor exclude one. All are several times the simulated share, and we have not traced the cause. The case is an expected failure again, with its limit unchanged; more than 4 slow fetches still fail the test.
+
 ## Cost
 
 In this setting, a client sends 17 kB instead of 8 kB, and 3.6% of its slices are not innovative. Without loss, only a first connection with a round trip above 45 ms changes: it sends up to 54 more Hellos.

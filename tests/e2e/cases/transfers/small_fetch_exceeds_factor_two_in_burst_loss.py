@@ -12,6 +12,7 @@ from harness import create_network, mount_tmpfs, report_result, require_conditio
 from crowd import IS_CONTROL
 
 CONTENT_COUNT, ROUTER_COUNT = 20, 12
+MAX_KNOWN_SLOW_COUNT = 4
 
 
 def measure_fetch_times_s(loss_rate):
@@ -50,6 +51,8 @@ with ThreadPoolExecutor(4) as pool:
     runs = pool.map(measure_fetch_times_s, [0 if IS_CONTROL else 0.1] * ROUTER_COUNT)
     ratios = sorted(time_s / baseline_s for times_s in runs for time_s in times_s)
 slow_count = sum(ratio > 2 for ratio in ratios)
+# The expected failure must not hide a regression.
+require_condition(slow_count <= MAX_KNOWN_SLOW_COUNT, f"{slow_count} fetches exceed the factor of 2")
 report_result(
     slow_count <= 1,
     (
