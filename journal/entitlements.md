@@ -38,6 +38,9 @@ so no worker can see a generation before its restriction. An entry stays when it
 
 A listing shows a restricted name only if its prefix is under the same restriction. A page therefore does not depend on the token, and the origins' proofs of listings needed no change.
 
+The gate first compared the address of the session. A session handles the frames of a new address before it has validated that address, so such an Interest was granted, and its repairs followed the
+session. `test_session_at_a_new_address_needs_a_new_proof` showed it once, under TSan. The gate now compares the source of the latest packet.
+
 The gate has no timers. It compares the expiry when a request needs it, so 100,000 idle sessions cost nothing. The client takes the time of its renewal from the router's answer, because the clocks of consoles are often wrong.
 
 ## Cost

@@ -9,6 +9,10 @@ constexpr int kMaxFaceProofsPerSecond = 8;
 constexpr int kMaxAddressFailuresPerSecond = 50;
 constexpr size_t kFailureLimiterCount = 4096;
 
+SocketAddress get_source_address(const FaceInfo& face) {
+  return face.unvalidated_remote.value_or(face.path.remote);
+}
+
 }  // namespace
 
 TokenGate::TokenGate(FaceTable& faces, std::shared_ptr<const AccessPolicy> policy, AccessObserver& observer)
@@ -40,7 +44,7 @@ TokenGate::Client* TokenGate::update_client(FaceId face_id) {
   if (item == clients_.end()) return nullptr;
   Client& client = item->second;
   // An observer of a session can compute its tags, and so move it to another address.
-  if (client.address != faces_->find_face(face_id)->path.remote) {
+  if (client.address != get_source_address(*faces_->find_face(face_id))) {
     send_challenge(face_id, client);
   } else if (client.grant && faces_->get_options().get_unix_time() >= client.expiry_time) {
     client.grant.reset();
@@ -65,7 +69,7 @@ void TokenGate::handle_message(TimePoint now, FaceId face_id, MessageChannel cha
 }
 
 void TokenGate::send_challenge(FaceId face_id, Client& client) {
-  const SocketAddress& address = faces_->find_face(face_id)->path.remote;
+  const SocketAddress address = get_source_address(*faces_->find_face(face_id));
   if (std::exchange(client.address, address) != address) client.grant.reset();
   if (!server_key_) server_key_.emplace(random_.generate_digest());
   client.nonce = random_.generate_digest();
