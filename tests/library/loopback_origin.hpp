@@ -1,6 +1,8 @@
 // An origin with a real thread, socket and store.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 #include <thread>
 
@@ -35,6 +37,8 @@ class LoopbackOrigin {
     UdpSocket socket = UdpSocket::open({.local_address = {IpAddress::from_ipv4(0x7F000001)}}).value();
     address_ = socket.get_local_address();
     loop_.add_socket(std::move(socket));
+    // libspdlog creates its logger at the first use, behind a guard that TSan cannot see.
+    spdlog::default_logger_raw();
     thread_ = std::thread([this] { loop_.run_node(*node_); });
   }
   LoopbackOrigin(const LoopbackOrigin&) = delete;
