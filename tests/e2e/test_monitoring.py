@@ -131,7 +131,9 @@ def start_prometheus(network, daemons):
     prometheus = network.start_process("prometheus", "--config.file", config_path, "--storage.tsdb.path",
                                        network.make_path("samples"), "--web.listen-address", "127.0.0.1:0")
     wait_until(lambda: "Server is ready" in prometheus.read_stderr(), "Prometheus to start")
-    address = re.search(r'"Listening on".* address=(\S+)', prometheus.read_stderr())[1]
+    # Another thread logs the address, before or after that message.
+    address = wait_until(lambda: re.search(r'"Listening on".* address=(\S+)\n', prometheus.read_stderr()),
+                         "the address of Prometheus")[1]
 
     def run_query(expression):
         return run_command("promtool", "query", "instant", f"http://{address}", expression).stdout.strip()
