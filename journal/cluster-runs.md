@@ -185,3 +185,10 @@ The price is a milder skew: the busiest region has 31% of its zone's consoles in
 - Touching 26 GB took 3.3 s per GB on each machine, and did not help, because freed pages return to the host. Many machines lagged by 10 to 40 ms at a light load while the caches filled. `router --reserve-cache` keeps the pages; it is untested there.
 - The tunnel repeated lost frames, and still lost 0.26% of the packets, most of them on the machines that lagged.
 - For the last 1,000 s, 23 of the 32 machines had no fetch, and had to keep running for their routers.
+
+## All nodes of the release
+
+Questions that 32 cores cannot answer, written before the runs:
+
+1. Which split of a machine's 8 cores between the emulator and the routers has the least lag at the full run's load per machine? 16 machines with 4 zones answer it.
+2. Do discovery, ordering and overflow hold with 80,000 consoles, 568 routers and 4 origins, with faults at the peak? The largest ordered run so far had a tenth of the nodes.

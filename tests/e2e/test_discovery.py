@@ -82,7 +82,8 @@ def test_drain_moves_a_running_fetch_and_waits_for_a_pinned_one(network):
     drain = ["drain", "--router", router.address, "--network-key", network.keys.network_key]
     fetches = [network.start_fetch(content, [f"{router.address},{field}"], "--rate-limit", "4Mbit/s")
                for field in ("pinned", f"cache={network.make_path('routers')}")]
-    wait_until(lambda: router.get_metric("rankcast_slices_sent_total") > 1000, "the fetches to start")
+    wait_until(lambda: router.get_metric("rankcast_slices_sent_total") > 1000 and
+               all(list(fetch.output_path.parent.glob("*-part")) for fetch in fetches), "both fetches")
     assert "client faces that remain" in run_rankcast(*drain, "--timeout", 2, expected_code=3).stderr
     fetches[0].popen.terminate()
     run_rankcast(*drain)

@@ -134,7 +134,7 @@ def test_bit_that_flips_in_a_staged_single_file_is_not_installed(network, router
     publish_version(network, contents[0])
     publish_version(network, contents[1], *(["--base", contents[0].name] if has_base else []))
     output_path, staged_path = tmp_path / "patch", tmp_path / "patch.rankcast-part"
-    fetch = network.start_fetch(contents[1], [router], "--rate-limit", "40Mbit/s", output_path=output_path)
+    fetch = network.start_fetch(contents[1], [router], "--rate-limit", "10Mbit/s", output_path=output_path)
     expected = contents[1].path.read_bytes()[:8_000_000]
     wait_until(lambda: staged_path.exists() and staged_path.read_bytes().startswith(expected),
                "8 MB of staged data")

@@ -29,7 +29,7 @@ def start_regions(network, *remote_arguments):
 
 
 def measure_remote_bps(router, duration_s):
-    start_bytes, start_time_s = router.get_metric(REMOTE_BYTES), time.monotonic()
+    start_time_s, start_bytes = time.monotonic(), router.get_metric(REMOTE_BYTES)
     time.sleep(duration_s)
     return 8 * (router.get_metric(REMOTE_BYTES) - start_bytes) / (time.monotonic() - start_time_s)
 

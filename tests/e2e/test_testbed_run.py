@@ -287,7 +287,7 @@ def run_shards(start_run, directory, scenario):
     port = 10_000 + os.getpid() % 5000 * 2
     (directory / "hosts").write_text("".join(f"{prefix}.{index}:{port}\n" for index in (1, 2, 3)))
     options = ["--hosts", directory / "hosts", "--keys", directory / "keys", "--threads", 2,
-               "--start-time", int(time.time()) + 10]
+               "--start-time", int(time.time()) + 20]
     shards = [start_run(scenario, *options, "--shard-index", index) for index in range(3)]
     for shard in shards:
         shard.wait_for_exit()

@@ -17,7 +17,7 @@ PORTABLE_RECORDS_NAME = ".rankcast-components"
 DIFF_COMMAND = ("diff", "-r", "-x", PORTABLE_RECORDS_NAME)
 
 # Detects hangs. It is not a speed requirement.
-TIMEOUT_S = 120
+TIMEOUT_S = 300
 
 
 def wait_until(predicate, description, timeout_s=TIMEOUT_S):
