@@ -3,7 +3,6 @@
 The seed fixes the topology and the random choices of each thread, but not the interleaving.
 """
 import argparse
-import collections
 import shutil
 import signal
 import sys
@@ -18,13 +17,11 @@ from .history import History, read_history, write_history
 from .name_workload import NameWorkload
 from .release_checker import ReleaseChecker
 from .release_workload import ReleaseWorkload
+from .report import print_report
 from .workload import Workload
 
 WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload,
              "crowd": CrowdWorkload}
-
-# docs/name-history.md has these limits. Their violations are printed, but do not change the exit code.
-EXPECTED_FAILURES = {"contended_progress"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -71,20 +68,9 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
 
 
 def check_history(history: History, stall_limit_s: float) -> int:
-    """Prints the violations and a summary, and returns the exit code."""
     checker_type = ReleaseChecker if history.find_operations("channel set") else Checker
     checker = (CrowdChecker if history.port_bits_per_s else checker_type)(history, stall_limit_s)
-    violations = checker.find_violations()
-    for violation in violations:
-        label = "EXPECTED FAILURE" if violation.promise in EXPECTED_FAILURES else "VIOLATION"
-        print(f"{label} {violation.promise}: {violation.description}")
-    for kind in sorted({operation.kind for operation in history.operations}):
-        counts = collections.Counter(operation.exit_code for operation in history.find_operations(kind))
-        print(f"{kind} count by exit code: {dict(sorted(counts.items()))}")
-    longest_stall_s = max(map(checker.measure_stall, history.find_operations("fetch")), default=0)
-    print(f"seed {history.seed}: {len(history.operations)} operations, {len(history.faults)} faults, "
-          f"longest stall {longest_stall_s:.2f} s, {len(violations)} violations")
-    return 1 if {violation.promise for violation in violations} - EXPECTED_FAILURES else 0
+    return print_report(history, checker, checker.find_violations())
 
 
 def main() -> int:

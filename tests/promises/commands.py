@@ -129,7 +129,7 @@ def build_client_command(deployment: Deployment, operation: Operation) -> list[s
     reference = f"{operation.name}@{operation.content_id}" if operation.content_id else operation.name
     return [*build_command_prefix(deployment, operation), reference,
             *(f"--trust={path}/publisher.pub" for path in list_key_directories(deployment, operation)),
-            *(f"--via={deployment.links[f'client-{edge}'].address}" for edge in operation.targets)]
+            *(f"--via={deployment.get_link_address('client', edge)}" for edge in operation.targets)]
 
 
 def run_query(deployment: Deployment, operation: Operation) -> Operation:
@@ -146,8 +146,8 @@ def run_publisher(deployment: Deployment, operation: Operation, source_path: Pat
     origins_by_address = {}
     for index, origin in enumerate(operation.targets):
         is_repeated = origin in operation.targets[:index]
-        link = deployment.links[f"publisher-{origin}"]
-        origins_by_address[deployment.get_address(origin) if is_repeated else link.address] = origin
+        link_address = deployment.get_link_address("publisher", origin)
+        origins_by_address[deployment.get_address(origin) if is_repeated else link_address] = origin
     key_path = list_key_directories(deployment, operation)[-1] / "publisher.key"
     operation.command = [
         *build_command_prefix(deployment, operation), *([str(source_path)] if source_path else []),

@@ -30,7 +30,7 @@ class CrowdChecker(Checker):
         holders = {holder for publish in self._find_confirmed_publishes(fetch)
                    for holder in find_holders(self._history, publish, fetch)}
         return {edge for edge in fetch.targets
-                for path in extend_path(self._history, [f"client-{edge}", edge], holders)
+                for path in extend_path(self._history, [f"{fetch.client}-{edge}", edge], holders)
                 if blocked.isdisjoint(path)}
 
     def _measure_equal_share(self, fetch: Operation, edge: str) -> float:

@@ -57,6 +57,9 @@ class Daemon:
             if self._process:
                 self._process.send_signal(signal.SIGHUP)
 
+    def has_exited(self) -> bool:
+        return not self._process or self._process.poll() is not None
+
     def send_signal(self, signal_number: int) -> None:
         assert self._process
         self._process.send_signal(signal_number)
@@ -143,6 +146,9 @@ class Deployment(contextlib.ExitStack):
 
     def get_address(self, node: str) -> str:
         return f"{self._host}:{self._ports[node]}"
+
+    def get_link_address(self, source: str, target: str) -> str:
+        return self.links[f"{source}-{target}"].address
 
     def has_caught_up(self, origin: str) -> bool:
         """Whether `origin` reports that it votes and holds all published content."""

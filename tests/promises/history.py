@@ -23,6 +23,7 @@ class Operation:
     name: str  # The prefix for list and purge.
     targets: list[str]  # The origins or edge routers that the command names.
     phase: str = "faults"
+    client: str = "client"  # The node that runs a command that names edge routers.
     command: list[str] = field(default_factory=list)
     is_key_trusted: bool = True
     has_secondary_key: bool = False  # An unpublish signs with that key, and a client also trusts it.
@@ -76,7 +77,7 @@ class DaemonExit:
     node: str
     time_s: float
     exit_code: int
-    expected_code: int
+    expected_code: int | None  # None if nothing has stopped the daemon.
 
 
 @dataclass

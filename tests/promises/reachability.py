@@ -33,7 +33,7 @@ def extend_path(history: History, path: list[str], holders: set[str]) -> Iterato
         return
     for link in history.links:
         ends = link.split("-")
-        if node in ends and ends[0] != "client":
+        if node in ends and not link.startswith("client"):
             neighbor = ends[1 - ends.index(node)]
             if neighbor not in path:
                 yield from extend_path(history, [*path, link, neighbor], holders)
@@ -58,7 +58,7 @@ def measure_longest_gap(history: History, operation: Operation, components: list
 def measure_stall(history: History, fetch: Operation, holders: set[str]) -> float:
     """Returns the longest time of `fetch` without progress while one path to `holders` stayed live."""
     return max((measure_longest_gap(history, fetch, path) for edge in fetch.targets
-                for path in extend_path(history, [f"client-{edge}", edge], holders)), default=0)
+                for path in extend_path(history, [f"{fetch.client}-{edge}", edge], holders)), default=0)
 
 
 def list_origins(history: History) -> set[str]:
@@ -89,8 +89,9 @@ def find_reachable_origins(live_links: list[set[str]], start_nodes: set[str]) ->
 
 
 def find_incomplete_origins(history: History, time_s: float) -> set[str]:
-    """Returns the origins that lost data before `time_s`, and are not known to have caught up since."""
-    return {loss.target for loss in find_faults(history, 0, time_s) if loss.kind in DATA_LOSS_FAULTS
+    """Returns the origins that lost data or rebooted before `time_s`, and have not caught up since."""
+    return {loss.target for loss in find_faults(history, 0, time_s)
+            if loss.kind in DATA_LOSS_FAULTS | {"reboot"}
             and not any(fault.kind == "catch_up" and fault.target == loss.target
                         and loss.end_s <= fault.start_s and fault.end_s < time_s for fault in history.faults)}
 
@@ -114,7 +115,7 @@ def count_confirming_origins(history: History, read: Operation, settle_time_s: f
                    if fault.kind == "catch_up"}
     non_voters = catching_up | find_incomplete_origins(history, start_s)
     return max((len(find_reachable_origins(live_links, {edge}) - non_voters)
-                for edge in read.targets if {"client", edge} in live_links), default=0)
+                for edge in read.targets if {read.client, edge} in live_links), default=0)
 
 
 def can_confirm(history: History, read: Operation, settle_time_s: float) -> bool:
