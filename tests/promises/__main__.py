@@ -9,7 +9,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .access_checker import AccessChecker
+from .access_workload import AccessWorkload
 from .checker import Checker
+from .component_checker import ComponentChecker
+from .component_workload import ComponentWorkload
 from .crowd_checker import CrowdChecker
 from .crowd_workload import LINK_BITS_PER_S, PORT_BITS_PER_S, CrowdWorkload
 from .deployment import Deployment
@@ -18,20 +22,27 @@ from .name_workload import NameWorkload
 from .release_checker import ReleaseChecker
 from .release_workload import ReleaseWorkload
 from .report import print_report
+from .restore_checker import RestoreChecker
+from .restore_workload import RestoreWorkload
 from .workload import Workload
 
-WORKLOADS = {"transfers": Workload, "names": NameWorkload, "releases": ReleaseWorkload,
-             "crowd": CrowdWorkload}
+PROFILES: dict[str, tuple[type[Workload], type[Checker]]] = {
+    "transfers": (Workload, Checker), "names": (NameWorkload, Checker),
+    "releases": (ReleaseWorkload, ReleaseChecker), "crowd": (CrowdWorkload, CrowdChecker),
+    "components": (ComponentWorkload, ComponentChecker), "access": (AccessWorkload, AccessChecker),
+    "restore": (RestoreWorkload, RestoreChecker)}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="for the topology, workload and faults")
-    parser.add_argument("--profile", choices=list(WORKLOADS), default="transfers",
+    parser.add_argument("--profile", choices=list(PROFILES), default="transfers",
                         help="transfers: many names of many sizes; names: a few contended names; "
                         "releases: directories, deltas, channels and embargoes; "
-                        "crowd: consoles that wait at full ports")
+                        "crowd: consoles that wait at full ports; "
+                        "components: several components in one directory; "
+                        "access: tokens and a faulty mirror; restore: all origins return to backups")
     parser.add_argument("--full-disks", action="store_true",
                         help="with --profile names, also fill the origins' disks; "
                         "it mounts file systems, so run it as root under `unshare --mount`")
@@ -46,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> History:
-    history = History(arguments.seed)
+    history = History(arguments.seed, profile=arguments.profile)
     if arguments.profile == "crowd":
         history.port_bits_per_s, history.link_bits_per_s = PORT_BITS_PER_S, LINK_BITS_PER_S
     is_contended = arguments.profile == "names"
@@ -57,7 +68,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
         if arguments.full_disks:
             deployment.mount_origin_disks()
         deployment.start_processes()
-        workload = WORKLOADS[arguments.profile](deployment)
+        workload = PROFILES[arguments.profile][0](deployment)
         workload.run_fault_phase(arguments.duration, arguments.concurrent_faults)
         workload.run_recovery_phase()
         for origin in deployment.origins:
@@ -68,8 +79,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> History:
 
 
 def check_history(history: History, stall_limit_s: float) -> int:
-    checker_type = ReleaseChecker if history.find_operations("channel set") else Checker
-    checker = (CrowdChecker if history.port_bits_per_s else checker_type)(history, stall_limit_s)
+    checker = PROFILES[history.profile][1](history, stall_limit_s)
     return print_report(history, checker, checker.find_violations())
 
 

@@ -137,7 +137,9 @@ class Checker:
             expected_sha256s |= {publish.sha256 for publish in self._find_possible_publishes(operation)}
         for sha256 in {*operation.observed_sha256s, operation.sha256} - expected_sha256s:
             yield f"the output path had the unexpected SHA-256 {sha256}"
-        if operation.exit_code == 0 and operation.other_files:
+        # A fetch with a mirror saves its record there.
+        permitted_files = {".rankcast-channels"} if operation.has_mirror else set()
+        if operation.exit_code == 0 and set(operation.other_files) - permitted_files:
             yield f"{operation.other_files} remain beside the output"
 
     def check_not_found(self, operation: Operation) -> Iterator[str]:

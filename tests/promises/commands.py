@@ -129,7 +129,8 @@ def build_client_command(deployment: Deployment, operation: Operation) -> list[s
     reference = f"{operation.name}@{operation.content_id}" if operation.content_id else operation.name
     return [*build_command_prefix(deployment, operation), reference,
             *(f"--trust={path}/publisher.pub" for path in list_key_directories(deployment, operation)),
-            *(f"--via={deployment.get_link_address('client', edge)}" for edge in operation.targets)]
+            *(f"--via={deployment.get_link_address('client', edge)}" for edge in operation.targets),
+            *operation.options]
 
 
 def run_query(deployment: Deployment, operation: Operation) -> Operation:

@@ -4,11 +4,21 @@ import itertools
 from collections.abc import Iterator
 
 from .checker import Check, Checker
-from .history import EXIT_UNAVAILABLE, Operation
+from .history import EXIT_UNAVAILABLE, History, Operation
 from .reachability import NON_BLOCKING_FAULTS, extend_path, find_faults, find_holders
 
 # P4 allows twice the loss-free time under equal sharing.
 MAX_FAIR_STRETCH = 2
+
+
+def measure_full_port_fraction(history: History) -> float:
+    """Returns the fraction of the arrivals at which the consoles of that router already asked for more than
+    its port. A console's link counts in equal parts at its routers, and not until it resumes from a pause."""
+    fetches = [fetch for fetch in history.find_operations("fetch") if fetch.phase == "faults"]
+    loads = [sum(history.link_bits_per_s / len(other.targets) for other in fetches if edge in other.targets
+                 and max(other.start_s, other.resume_s) < fetch.start_s < other.end_s)
+             for fetch in fetches for edge in fetch.targets]
+    return sum(load > history.port_bits_per_s for load in loads) / max(1, len(loads))
 
 
 class CrowdChecker(Checker):

@@ -11,6 +11,7 @@ EXIT_NOT_FOUND = 4
 EXIT_UNTRUSTED = 5
 EXIT_LOCAL_ERROR = 6
 EXIT_CONFLICT = 7
+EXIT_NOT_ENTITLED = 8
 
 TreeState = dict[str, str]  # The type and the SHA-256 or link target of each relative path.
 
@@ -25,6 +26,7 @@ class Operation:
     phase: str = "faults"
     client: str = "client"  # The node that runs a command that names edge routers.
     command: list[str] = field(default_factory=list)
+    options: list[str] = field(default_factory=list)  # Further arguments of a client's command.
     is_key_trusted: bool = True
     has_secondary_key: bool = False  # An unpublish signs with that key, and a client also trusts it.
     clock_offset_s: int = 0
@@ -55,7 +57,11 @@ class Operation:
     reusable_bytes: int = 0  # The same for the previous output.
     other_files: list[str] = field(default_factory=list)  # Beside the output after the exit.
 
-    # Only in the releases profile.
+    # Only in the access profile.
+    token: str = ""  # "valid", "missing", "expired", "other_console" or "other_prefix".
+    has_mirror: bool = False
+
+    # Only in the releases and components profiles.
     output: str = ""
     release_s: float = 0  # The time of `release --at`.
     files: TreeState = field(default_factory=dict)  # Of the source, or of the output after the exit.
@@ -105,6 +111,8 @@ class History:
     port_bits_per_s: int = 0
     link_bits_per_s: int = 0
 
+    profile: str = ""
+
     def find_operations(self, kind: str, name: str | None = None) -> list[Operation]:
         return [operation for operation in self.operations
                 if operation.kind == kind and name in (None, operation.name)]
@@ -122,4 +130,4 @@ def read_history(path: Path) -> History:
                    [DaemonExit(**row) for row in fields["daemon_exits"]],
                    [StoreSnapshot(**row) for row in fields["store_snapshots"]],
                    fields["unerased_paths"], fields["lagging_origins"], fields["missed_switches"],
-                   fields["port_bits_per_s"], fields["link_bits_per_s"])
+                   fields["port_bits_per_s"], fields["link_bits_per_s"], fields["profile"])

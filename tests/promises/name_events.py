@@ -53,7 +53,7 @@ def list_events(history: History, name: str, delay_limit_s: float) -> list[Event
     for index, operation in enumerate(history.operations):
         if operation.kind in ("publish", "unpublish") and operation.name == name:
             events += translate_change(index, operation)
-        elif operation.kind == "list" or operation.name == name:
+        elif operation.name == name or (operation.kind == "list" and name.startswith(operation.name)):
             events += translate_read(history, index, name, delay_limit_s)
     return events
 

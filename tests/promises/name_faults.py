@@ -29,6 +29,13 @@ def wait_until(predicate: Callable[[], object]) -> bool:
     return True
 
 
+def wait_for_origins(deployment: Deployment) -> None:
+    """Records the origins that do not catch up."""
+    wait_until(lambda: all(map(deployment.has_caught_up, deployment.origins)))
+    deployment.history.lagging_origins += [origin for origin in deployment.origins
+                                           if not deployment.has_caught_up(origin)]
+
+
 def restore_changed_files(backup_directory: Path, directory: Path) -> None:
     """Restores a backup as `rsync --archive --delete` does: an unchanged file keeps its inode."""
     for path in list(directory.rglob("*")):

@@ -9,7 +9,8 @@ from .commands import Interruption, build_clock_offset_library, run_fetch, run_p
 from .deployment import Deployment
 from .faults import back_up_store
 from .history import EXIT_NOT_FOUND, Operation
-from .name_faults import NameFaultInjector, rotate_network_key, set_secondary_trust, wait_until
+from .name_faults import (NameFaultInjector, rotate_network_key, set_secondary_trust, wait_for_origins,
+                          wait_until)
 from .workload import Task, Workload, choose_interruption
 
 CONTENDED_NAMES = ["/contended/name0", "/contended/name1", "/contended/name2"]
@@ -65,9 +66,7 @@ class NameWorkload(Workload):
 
     def _wait_for_recovery(self, phase: str) -> None:
         deployment = self._deployment
-        wait_until(lambda: all(map(deployment.has_caught_up, deployment.origins)))
-        self._history.lagging_origins += [origin for origin in deployment.origins
-                                          if not deployment.has_caught_up(origin)]
+        wait_for_origins(deployment)
         for edge in deployment.edges:
             run_query(deployment, Operation("list", "/", [edge], phase, expected_exit_code=0))
 

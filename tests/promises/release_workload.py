@@ -12,7 +12,7 @@ from .commands import Interruption, build_client_command, run_command, run_query
 from .deployment import Deployment
 from .faults import FaultInjector
 from .history import EXIT_UNAVAILABLE, Operation
-from .name_faults import wait_until
+from .name_faults import wait_for_origins, wait_until
 from .trees import Player, describe_tree, find_readable_secrets, write_version
 from .workload import CLIENT_COUNT, Task, Workload, choose_interruption
 
@@ -186,20 +186,14 @@ class ReleaseWorkload(Workload):
             for name in [*self._random.sample(names, len(names)), console.studio.live_channel]:
                 self._install_version(console, name, "recovery")
 
-        self._wait_for_origins()
+        wait_for_origins(self._deployment)
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:
             list(pool.map(install_versions, self._consoles))
-
-    def _wait_for_origins(self) -> None:
-        deployment = self._deployment
-        wait_until(lambda: all(map(deployment.has_caught_up, deployment.origins)))
-        self._history.lagging_origins += [origin for origin in deployment.origins
-                                          if not deployment.has_caught_up(origin)]
 
     def _publish_without_faults(self, origins: list[str], phase: str) -> None:
         for studio in self._studios:
             studio.publish_update()
-        self._wait_for_origins()
+        wait_for_origins(self._deployment)
 
     def _fetch_from_single_origin(self, origin: str) -> None:
         """The consoles update, and a new one installs each public version."""

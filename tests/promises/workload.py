@@ -124,11 +124,15 @@ class Workload:
         run_publisher(self._deployment, Operation("publish", name, origins, phase),
                       self._create_source(name, 2_000_000, self._random))
 
+    def _create_final_fetch(self, name: str, edge: str, phase: str) -> Operation:
+        return Operation("fetch", name, [edge], phase)
+
     def _fetch_references(self, references: list[tuple[str, str]], phase: str) -> None:
         def fetch_reference(reference: tuple[str, str], edge: str) -> None:
             name, content_id = reference
             with tempfile.TemporaryDirectory(dir=self._deployment.directory) as directory:
-                fetch = Operation("fetch", name, [edge], phase, timeout_s=30, content_id=content_id)
+                fetch = self._create_final_fetch(name, edge, phase)
+                fetch.timeout_s, fetch.content_id = 30, content_id
                 run_fetch(self._deployment, fetch, Path(directory) / "output")
 
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:

@@ -57,12 +57,14 @@ def run_node(arguments: argparse.Namespace) -> None:
                            arguments.node, arguments.listen_host) as deployment:
         deployment.copy_keys(arguments.keys)
         prober = Prober(deployment, recorder)
-        if arguments.node.startswith(("publisher", "client")):
-            prober.start()
-            workload_type = PublisherWorkload if arguments.node == "publisher" else ClientWorkload
-            workload_type(deployment, recorder).run_phases()
-        else:
+        if arguments.node in deployment.origins + deployment.routers:
             run_daemon(deployment, recorder, prober)
+        elif arguments.node == "publisher":
+            prober.start()
+            PublisherWorkload(deployment, recorder).run_phases()
+        else:
+            prober.start()
+            ClientWorkload(deployment, recorder).run_phases()
     recorder.write_row("finished", {})
 
 

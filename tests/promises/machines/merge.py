@@ -20,7 +20,8 @@ class MachineHistory(History):
 
 
 def read_contacts(record: Record) -> list[Contact]:
-    return [Contact(**row | {"own": NodeState(**row["own"]), "peer": NodeState(**row["peer"])})
+    return [Contact(NodeState(**row["own"]), NodeState(**row["peer"]), row["start_s"], row["end_s"],
+                    row["min_offset_s"], row["max_offset_s"])
             for row in record.find_rows("contact")]
 
 
