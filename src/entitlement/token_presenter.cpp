@@ -108,18 +108,28 @@ void TokenPresenter::handle_result(TimePoint now, Session& session, const TokenR
     renewal_time_ =
         std::min(renewal_time_, now + std::max(kMinRenewalInterval, result.remaining_lifetime / 2));
   } else if (result.status == TokenStatus::kExpired && (was_accepted || now >= next_refusal_renewal_time_)) {
-    next_refusal_renewal_time_ = now + kRefusalRenewalInterval;
-    request_renewal();
+    renew_refused_token(now);
   }
 }
 
-std::optional<std::string> TokenPresenter::handle_refusal(FaceId face_id, std::string_view name) {
+void TokenPresenter::renew_refused_token(TimePoint now) {
+  next_refusal_renewal_time_ = now + kRefusalRenewalInterval;
+  request_renewal();
+}
+
+std::optional<std::string> TokenPresenter::handle_refusal(TimePoint now, FaceId face_id,
+                                                          std::string_view name) {
   if (!std::exchange(is_token_needed_, true) || state_.is_renewing) return std::nullopt;
   if (!state_.token) return fmt::format("no token is available: {}", state_.error_message);
   if (std::optional<std::string> cause = find_prefix_mismatch(name)) return cause;
   const auto session = sessions_.find(face_id);
   if (session == sessions_.end() || session->second.token != state_.token || !session->second.status)
     return std::nullopt;
+  // After a rotation of the keys, the login service has a token of the next issuer.
+  if (now >= next_refusal_renewal_time_) {
+    renew_refused_token(now);
+    return std::nullopt;
+  }
   std::string description = describe_status(*session->second.status, *state_.token);
   if (!state_.error_message.empty()) description += ", and its renewal has failed: " + state_.error_message;
   return description;

@@ -23,7 +23,7 @@ class TokenPresenter final : private FaceListener {
   [[nodiscard]] bool has_credentials() const { return credentials_ != nullptr; }
 
   /// Returns why the server refuses `name`, or no value while a new token or a proof can change that.
-  std::optional<std::string> handle_refusal(FaceId face_id, std::string_view name);
+  std::optional<std::string> handle_refusal(TimePoint now, FaceId face_id, std::string_view name);
 
   /// Returns a cause if there is a token, and its prefix does not cover `name`.
   [[nodiscard]] std::optional<std::string> find_prefix_mismatch(std::string_view name) const;
@@ -40,6 +40,7 @@ class TokenPresenter final : private FaceListener {
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
   void handle_result(TimePoint now, Session& session, const TokenResult& result);
   void request_renewal();
+  void renew_refused_token(TimePoint now);
 
   /// Starts an exchange in each session that lacks the current token.
   TimePoint request_challenges(TimePoint now);
@@ -54,7 +55,7 @@ class TokenPresenter final : private FaceListener {
   TimePoint expiry_time_ = kNoDeadline;  ///< The earliest that a server has stated for the current token.
   TimePoint renewal_time_ = kNoDeadline;
 
-  /// A login service whose new tokens are expired must end the fetch, and not be called in a loop.
+  /// A login service whose new tokens are refused must end the fetch, and not be called in a loop.
   TimePoint next_refusal_renewal_time_ = TimePoint::min();
 };
 

@@ -163,7 +163,7 @@ void DirectoryClient::handle_refusal(TimePoint now, FaceId face_id, const Direct
   Result<> result = check_status(request_, reply);
   if (presenter_ != nullptr && presenter_->has_credentials()) {
     const std::optional<std::string> cause = presenter_->handle_refusal(
-        face_id,
+        now, face_id,
         request_.operation == DirectoryOperation::kList ? request_.name_prefix : request_.reference.name);
     if (!cause) {
       if (!path.reply) path.result = make_error(ErrorCode::kUnavailable, "waiting for a token");
@@ -171,6 +171,10 @@ void DirectoryClient::handle_refusal(TimePoint now, FaceId face_id, const Direct
       return;
     }
     result.error().message = *cause;
+  } else if (request_.operation == DirectoryOperation::kResolve &&
+             trust_store_.find_restriction(request_.reference.name) == nullptr) {
+    // A fetch ignores its token for a name that its own keys do not restrict.
+    result.error().message = "it needs the prefix's own publisher.pub (--trust), and a token (--token)";
   }
   handle_reply(now, path, DirectoryReply{reply.request_id, reply.status}, result);
 }

@@ -23,11 +23,14 @@ DirectoryService::DirectoryService(FaceTable& faces, RequestHandler forward_requ
 
 void DirectoryService::send_reply(FaceId face_id, ByteSpan reply) {
   const auto request = restricted_requests_.find(face_id);
-  if (request != restricted_requests_.end() &&
-      gate_.check_name(face_id, request->second.name) != Access::kAllowed) {
-    request->second.needs_forwarding = true;
-  } else {
+  const Access access = request == restricted_requests_.end()
+                            ? Access::kAllowed
+                            : gate_.check_name(face_id, request->second.name);
+  if (access == Access::kAllowed) {
     send_message(face_id, reply);
+  } else if (!std::exchange(request->second.needs_forwarding, true) && access == Access::kRefused) {
+    // A reload has removed the issuer. The client would otherwise take its last record as current.
+    send_status(face_id, request->second.request_id, DirectoryStatus::kNotEntitled);
   }
 }
 

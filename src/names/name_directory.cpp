@@ -55,6 +55,7 @@ void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, Dire
   const auto& open = requests_[requester_id] = std::make_shared<OpenRequest>(
       OpenRequest{requester_id, std::move(request), std::move(send_reply), now, is_from_publisher});
   const std::string& name = open->request.reference.name;
+  open->was_name_public = catalog_->get_trust_store().find_restriction(name) == nullptr;
   if (open->request.operation == DirectoryOperation::kResolve) {
     watchers_.emplace(name, requester_id);
     watch_target(*open);
@@ -232,8 +233,12 @@ DirectoryReply NameDirectory::make_name_reply(const OpenRequest& open,
   const ContentReference& reference = open.request.reference;
   DirectoryReply reply = count_confirmations(open.request, reports);
   const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
-  if (pointer != nullptr && !open.is_from_publisher &&
-      catalog_->get_trust_store().is_restricted_from(pointer->target.name, reference.name))
+  const TrustStore& trust_store = catalog_->get_trust_store();
+  const bool has_become_restricted =
+      open.was_name_public && trust_store.find_restriction(reference.name) != nullptr;
+  const bool has_restricted_target =
+      pointer != nullptr && trust_store.is_restricted_from(pointer->target.name, reference.name);
+  if (!open.is_from_publisher && (has_become_restricted || has_restricted_target))
     return {.request_id = reply.request_id, .status = DirectoryStatus::kNotEntitled};
   reply.rows = find_rows(reference.name, open);
   if (has_read_quorum(reply) && is_record_replicated(*catalog_, reference.name, reports) &&

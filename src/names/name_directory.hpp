@@ -41,6 +41,7 @@ class NameDirectory {
     ReplySender send_reply;
     TimePoint start_time;  ///< Of the request, or of the confirmation of a later record.
     bool is_from_publisher = false;
+    bool was_name_public = false;  ///< At the start, so that the request has passed no check of a token.
     Freshness freshness = Freshness::kProvisional;  ///< Of the last read.
     std::string target_name;  ///< The second name that the watcher of a channel watches.
     std::pair<uint64_t, uint64_t> sequence_numbers;  ///< Of both names.

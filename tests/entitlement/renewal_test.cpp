@@ -1,4 +1,5 @@
-// A client that watches a restricted name while its tokens expire, in virtual time.
+// A client that watches a restricted name while its tokens, its address and the router's keys change, in
+// virtual time.
 #include <gmock/gmock.h>
 
 #include "names/resolver.hpp"
@@ -11,6 +12,7 @@ using testing::HasSubstr;
 
 constexpr PrivateKey kPaidPublisher{{3}};
 constexpr PrivateKey kIssuer{{4}};
+constexpr PrivateKey kNextIssuer{{6}};
 constexpr Duration kRoundTrip = 20ms;
 
 struct EntitledNode final : Node {
@@ -31,6 +33,24 @@ struct EntitledNode final : Node {
   Resolver resolver;
 };
 
+/// Counts the Interests that pass the gate, which it never answers, and the Nacks of the others.
+struct InterestCounter final : InterestHandler, SliceHandler {
+  void handle_interest(TimePoint /*now*/, FaceId /*face_id*/, RequestId /*request_id*/,
+                       const Interest& /*interest*/) override {
+    ++interest_count;
+  }
+  void handle_cancel(TimePoint /*now*/, FaceId /*face_id*/, RequestId /*request_id*/,
+                     const GenerationKey& /*key*/) override {}
+  void handle_slice(TimePoint /*now*/, uint64_t /*tag*/, const ReceivedSlice& /*slice*/) override {}
+  void handle_late_slice(FaceId /*face_id*/) override {}
+  void handle_request_waiting(TimePoint /*now*/, uint64_t /*tag*/) override {}
+  void handle_request_ready(TimePoint /*now*/, uint64_t /*tag*/) override {}
+  void handle_nack(TimePoint /*now*/, uint64_t /*tag*/, const Nack& /*nack*/) override { ++nack_count; }
+
+  size_t interest_count = 0;
+  size_t nack_count = 0;
+};
+
 struct RenewalTest : testing::Test, RoutingNetwork {
   RenewalTest() {
     get_agent(origin).set_trust_store(make_restricted_store());
@@ -44,13 +64,13 @@ struct RenewalTest : testing::Test, RoutingNetwork {
       if (!is_login_blocked) credentials->finish_renewal(issue_token());
     });
     start_node(client_host, client);
-    client.faces.open_face(
-        get_uplink_path(add_link(client_host, router_host, make_symmetric_link(100, kRoundTrip))));
+    client_link = add_link(client_host, router_host, make_symmetric_link(100, kRoundTrip));
+    client_face_id = client.faces.open_face(get_uplink_path(client_link));
   }
 
-  static TrustStore make_restricted_store() {
+  static TrustStore make_restricted_store(const PrivateKey& issuer = kIssuer) {
     TrustStore trust_store;
-    trust_store.add_restriction({"/paid", derive_public_key(kPaidPublisher), derive_public_key(kIssuer)});
+    trust_store.add_restriction({"/paid", derive_public_key(kPaidPublisher), derive_public_key(issuer)});
     return trust_store;
   }
 
@@ -64,8 +84,8 @@ struct RenewalTest : testing::Test, RoutingNetwork {
 
   [[nodiscard]] Result<Token> issue_token() const {
     if (is_login_down) return make_error(ErrorCode::kOther, "HTTP 503");
-    return IssuerKey(kIssuer).issue_token("/paid", credentials->get_public_key(),
-                                          get_unix_time() + (lifetime / 1us));
+    return IssuerKey(issuer_key)
+        .issue_token("/paid", credentials->get_public_key(), get_unix_time() + (lifetime / 1us));
   }
 
   void publish_version(uint64_t number) {
@@ -90,9 +110,13 @@ struct RenewalTest : testing::Test, RoutingNetwork {
   HostId origin = add_origin(1);
   HostId router_host = add_host();
   HostId client_host = add_host();
+  LinkId client_link{};
+  FaceId client_face_id{};
+  InterestCounter interest_counter;
   RoutingNode router{make_router_options(), make_restricted_store()};
   EntitledNode client{make_face_options(Role::kClient), make_restricted_store()};
   std::shared_ptr<Credentials> credentials = std::make_shared<Credentials>(ConsoleKey{{5}});
+  PrivateKey issuer_key = kIssuer;
   Duration lifetime = 60s;
   bool is_login_down = false;
   bool is_login_blocked = false;
@@ -154,6 +178,68 @@ TEST_F(RenewalTest, LoginServiceWithALateClockIsCalledTwice) {
   ASSERT_TRUE(run_until([&] { return error.has_value(); }, 5s));
   EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
   EXPECT_EQ(renewal_count, 2U);
+}
+
+TEST_F(RenewalTest, InterestFromAnUnvalidatedAddressNeedsANewProof) {
+  router.faces.set_interest_handler(interest_counter);
+  client.faces.set_slice_handler(interest_counter);
+  watch_name();
+  ASSERT_TRUE(wait_for_version(1));
+  const Interest interest{.key = {client.resolver.get_resolution().manifest->content_id, 0}, .counts = {1}};
+  const auto send_interest = [&] {
+    ASSERT_TRUE(client.faces.send_interest(client_face_id, interest, 0));
+    run_for(1s);
+  };
+  send_interest();
+  ASSERT_EQ(interest_counter.interest_count, 1U);
+
+  // The first packet from the new address has the Interest, so it precedes the validation of that address.
+  rebind_nat(client_link);
+  send_interest();
+  EXPECT_EQ(interest_counter.interest_count, 1U);
+  EXPECT_EQ(interest_counter.nack_count, 1U);
+  EXPECT_EQ(router.get_metric("rankcast_accepted_tokens_total"), 2);
+  send_interest();
+  EXPECT_EQ(interest_counter.interest_count, 2U);
+}
+
+TEST_F(RenewalTest, WatcherIsRefusedAfterTheRemovalOfItsIssuer) {
+  lifetime = 1h;
+  watch_name();
+  ASSERT_TRUE(wait_for_version(1));
+  router.agent.set_trust_store(make_restricted_store(kNextIssuer));
+  publish_version(2);
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }, 5s));
+  EXPECT_EQ(version, 1U);
+  EXPECT_THAT(error->message, HasSubstr("does not trust the token's issuer"));
+  EXPECT_EQ(renewal_count, 2U);
+}
+
+TEST_F(RenewalTest, WatcherContinuesWithATokenOfTheNextIssuer) {
+  lifetime = 1h;
+  watch_name();
+  ASSERT_TRUE(wait_for_version(1));
+  issuer_key = kNextIssuer;
+  router.agent.set_trust_store(make_restricted_store(kNextIssuer));
+  publish_version(2);
+  EXPECT_TRUE(wait_for_version(2, 1s));
+  run_for(20s);
+  EXPECT_FALSE(error);
+  EXPECT_EQ(renewal_count, 2U);
+}
+
+TEST_F(RenewalTest, WatcherFromBeforeTheRestrictionGetsNoLaterRecord) {
+  TrustStore public_store;
+  public_store.add_key(derive_public_key(kPaidPublisher), "/");
+  router.agent.set_trust_store(public_store);
+  credentials = nullptr;
+  watch_name();
+  ASSERT_TRUE(wait_for_version(1));
+  router.agent.set_trust_store(make_restricted_store());
+  publish_version(2);
+  EXPECT_FALSE(wait_for_version(2));
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
 }
 
 }  // namespace
