@@ -145,11 +145,13 @@ client::Options make_client_options(const ClientArguments& arguments) try {
     if (path.router_cache_path.empty()) path.router_cache_path = get_default_router_cache_path();
   }
   if (const std::string& path = arguments.token_paths.token_path; !path.empty()) {
-    get_or_throw(load_token(path));  // A wrong file is an invalid argument, and not a refusal.
+    // A wrong file is an invalid argument, and not a refusal. A pipe can be read only once.
+    const auto first_token = std::make_shared<std::optional<Token>>(get_or_throw(load_token(path)));
     options.console_key =
         format_console_key(get_or_throw(load_console_key(arguments.token_paths.console_key_path)));
-    options.get_token = [path](const std::string& /*console_public_key*/) {
-      return format_token_text(get_or_throw(load_token(path)));
+    options.get_token = [path, first_token](const std::string& /*console_public_key*/) {
+      const std::optional<Token> token = std::exchange(*first_token, std::nullopt);
+      return format_token_text(token ? *token : get_or_throw(load_token(path)));
     };
   }
   if (arguments.deadline > 0s) options.deadline = arguments.deadline;

@@ -39,6 +39,10 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
 }
 
 Result<ConsoleKey> load_console_key(const std::filesystem::path& path) {
+  // The error of a missing file would print the secret.
+  if (parse_console_key(path.string()))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected the path of a console key's file, found the key");
   return load_secret_key(path, parse_console_key);
 }
 

@@ -163,16 +163,19 @@ def test_keys_do_not_cross_the_restriction(store):
 
 
 def start_blocked_fetch(store, content):
-    """Returns once a fetch has a part of the game, and its token has expired."""
+    """Returns once a fetch has a part of the game, and its token has expired while the relay blocks it."""
     for lifetime_s in (2, 8, 32):
+        earliest_expiry_time = time.monotonic() + lifetime_s
         console = Console(store.keys, lifetime_s=lifetime_s)
         expiry_time = time.monotonic() + lifetime_s
         relay = store.network.start_relay(store.router, byte_limit=2_000_000)
         fetch = store.start_fetch(content, *console.arguments, via=relay)
         wait_until(lambda: relay.is_blocked() or not fetch.is_running(), "a part of the file")
-        if relay.is_blocked():
+        # After the expiry, queued answers can still reach the limit, but the fetch already has its refusal.
+        if relay.is_blocked() and time.monotonic() < earliest_expiry_time:
             time.sleep(max(0, expiry_time - time.monotonic()))
             return console, relay, fetch
+        fetch.kill()
     pytest.fail(fetch.read_stderr())
 
 
@@ -227,6 +230,8 @@ def test_channels_deltas_embargoes_and_preloads(store):
     assert install_version(second, "--preload") < 1000
     store.keys.change_name("release", second.name)
     store.keys.change_name("channel", "set", channel.name, second.name)
+    run_rankcast("channel", "wait", channel.name, "--after", 1, "--via", store.router.address,
+                 *store.keys.trust_arguments, *console.arguments)
     assert install_version(channel, "--wait") == 0
     store.keys.change_name("unpublish", first.name)
     shutil.rmtree(output_path.parent)
@@ -254,7 +259,8 @@ def fill_disk_cache(store):
     cache_arguments = ["--disk-cache", cache_directory, "--disk-cache-size", "64MiB"]
     router = store.network.start_router(*cache_arguments, *store.keys.trust_arguments)
     store.start_fetch(store.game, *store.console.arguments, via=router).wait_for_success()
-    wait_until(lambda: router.get_metric("rankcast_disk_cache_writes_total") >= 8, "the generations on disk")
+    wait_until(lambda: router.get_metric("rankcast_disk_cache_writes_total") >= 9,
+               "the 8 data generations and the hash page on disk")
     wait_until(lambda: any(store.game.name.encode() in path.read_bytes()
                            for path in cache_directory.glob("*.records")), "the record on disk")
     router.terminate()
@@ -311,6 +317,14 @@ def test_token_files_as_users_save_them(store):
     result = run_rankcast("token", "issue", "/paid", "--issuer-key", store.keys.issuer_key, "--console",
                           secret, expected_code=2)
     assert "a console's public key" in result.stderr and secret.strip()[-64:] not in result.stderr
+    fetch = store.start_fetch(store.game, "--token", console.token_path, "--console-key", secret)
+    fetch.wait_for_exit(2)
+    assert "found the key" in fetch.read_stderr() and secret.strip()[-64:] not in fetch.read_stderr()
+    store.start_fetch(store.game, "--token", "/dev/stdin", "--console-key", console.key_path, command_prefix=[
+        "sh", "-c", 'cat "$0" | "$@"', console.token_path]).wait_for_success()
+    fetch = store.network.start_fetch(store.game, [store.router], *console.arguments)
+    fetch.wait_for_exit(8)
+    assert "the prefix's own publisher.pub (--trust)" in fetch.read_stderr()
     console.token_path.write_bytes(console.token_path.read_bytes()[:-20])
     fetch = store.start_fetch(store.game, *console.arguments)
     fetch.wait_for_exit(2)
