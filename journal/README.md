@@ -85,6 +85,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## CPU and memory
 
 - [Where a router's CPU time goes](router-profile.md)
+- [The router's rules and constants](router-constants.md)
 - [Long bursts and shared wake-ups for a crowd](crowd-bursts.md)
 - [A saturated worker](saturation.md)
 - [A storm of handshakes](handshake-storm.md)
