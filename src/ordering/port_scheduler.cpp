@@ -29,10 +29,12 @@ std::vector<FaceGrant> PortScheduler::exchange_reports(TimePoint now, size_t wor
   if (std::ranges::all_of(reports_, &std::vector<FaceReport>::empty)) {
     table_ = {};
     admission_ = {};
+    stall_filter_ = {};
     status_ = {};
     publish_status();
     return {};
   }
+  stall_filter_.record_report_time(now);
   report_rounds_[worker_index] = get_sample_round(now);
   if (is_updating_ || !is_update_due(get_sample_round(now))) return grants;
   if (needs_background_update()) {
@@ -111,18 +113,19 @@ void PortScheduler::update_schedule(TimePoint now) {
       to_seconds(std::min(now - std::exchange(update_time_, now), 2 * kPortSampleInterval));
   const PortSample sample = table_.update_consoles(reports_, interval_s, admission_.get_capacity());
   const bool was_full = admission_.is_port_full();
-  admission_.add_sample(now, sample);
+  admission_.add_sample(now, stall_filter_.filter_sample(now, sample));
+  const double availability = stall_filter_.get_availability();
   status_ = {.is_full = admission_.is_port_full(),
-             .rate_bps = CHAR_BIT * admission_.get_capacity(),
+             .rate_bps = CHAR_BIT * availability * admission_.get_capacity(),
              .is_rate_confirmed = admission_.is_rate_confirmed(),
-             .send_bps = CHAR_BIT * admission_.get_goodput(),
+             .send_bps = CHAR_BIT * availability * admission_.get_goodput(),
              .demand_bps = CHAR_BIT * sample.backlogged_rate,
              .link_bps = CHAR_BIT * sample.link_rate,
              .backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes)),
              .console_count = sample.console_count};
   if (status_.is_full) model_end_time_ = now + kModelLifetime;
   if (now < model_end_time_ && admission_.get_capacity() > 0) {
-    deadlines_.update_deadlines(now, interval_s, admission_.get_capacity(), table_);
+    deadlines_.update_deadlines(now, availability * interval_s, admission_.get_capacity(), table_);
   } else {
     DeadlineTracker::reset_model(table_);
   }

@@ -8,6 +8,7 @@
 
 #include "ordering/deadline_tracker.hpp"
 #include "ordering/port_status.hpp"
+#include "ordering/stall_filter.hpp"
 
 namespace rankcast {
 
@@ -66,6 +67,7 @@ class PortScheduler {
   std::vector<std::vector<FaceReport>> reports_;  // By worker, like `report_rounds_`.
   std::vector<int64_t> report_rounds_;
   ConsoleTable table_;
+  StallFilter stall_filter_;
   AdmissionController admission_;
   DeadlineTracker deadlines_;
   double served_share_ = INFINITY;  // The result of admit_consoles().

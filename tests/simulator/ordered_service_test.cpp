@@ -71,6 +71,18 @@ SEEDED_TEST(OrderedServiceTest, OrdersTrees) {
   EXPECT_LT(get_mean_time_s(run), 27);
 }
 
+SEEDED_TEST(OrderedServiceTest, OrdersOnAHostThatStalls) {
+  // The router pauses for 14% of the time. Without its StallFilter, the mean is about 29 s.
+  std::string faults;
+  for (int index = 0; index < 40; ++index) {
+    faults += fmt::format(R"({{action = "pause", group = "edge", at_s = {}, duration_s = {}}},)",
+                          (1.1 * index) + (0.3 * (index % 3)), 0.06 * (1 + (index % 4)));
+  }
+  const SimulatedRun run = simulate_crowd({.faults = faults});
+  assert_fetches_succeed(run, "fair_stretch");
+  EXPECT_LT(get_mean_time_s(run), 27.5);
+}
+
 SEEDED_TEST(OrderedServiceTest, WaitingConsolesNoticeADeadRouter) {
   const SimulatedRun run = simulate_crowd({.run = "unavailable_timeout_s = 5",
                                            .faults = R"({action = "crash", group = "edge", at_s = 12})",
