@@ -26,8 +26,8 @@ class Credentials {
   explicit Credentials(const ConsoleKey& console_key, TokenUse use = TokenUse::kAtOnce)
       : use_(use), console_key_(console_key), exchange_key_(console_key.bytes) {}
 
-  /// Call it before any other thread has the object. Each call of `start_renewal` must be followed by one of
-  /// finish_renewal(), on any thread.
+  /// Call it while no other thread can request a renewal. Each call of `start_renewal` must be followed by
+  /// one of finish_renewal(), on any thread.
   void set_renewal_handler(std::function<void()> start_renewal) { start_renewal_ = std::move(start_renewal); }
 
   /// Does nothing without a handler, or while a renewal runs.

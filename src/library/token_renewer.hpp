@@ -11,6 +11,11 @@ class TokenRenewer {
  public:
   /// `loop` must outlive the renewer. Throws Exception.
   TokenRenewer(NodeLoop& loop, const Options& options);
+  TokenRenewer(const TokenRenewer&) = delete;
+  TokenRenewer& operator=(const TokenRenewer&) = delete;
+
+  /// An idle connection keeps the credentials, and requests a renewal if a router reports their expiry.
+  ~TokenRenewer() { credentials_->set_renewal_handler(nullptr); }
 
   [[nodiscard]] const std::shared_ptr<Credentials>& get_credentials() const { return credentials_; }
 

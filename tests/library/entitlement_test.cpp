@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "io/temporary_directory.hpp"
+#include "library/token_renewer.hpp"
 #include "rankcast/publish.h"
 #include "rankcast/publish.hpp"
 #include "tests/library/loopback_origin.hpp"
@@ -44,6 +45,14 @@ class EntitlementLibraryTest : public testing::Test {
   std::string pem = format_restriction_pem(make_loopback_restriction());
   std::filesystem::path issuer_key_path;
 };
+
+// The idle connection of a Client keeps them.
+TEST(TokenRenewerTest, CredentialsStartNoRenewalAfterTheirFetch) {
+  EventLoop loop;
+  const std::shared_ptr<Credentials> credentials = TokenRenewer(loop, {}).get_credentials();
+  credentials->request_renewal();
+  EXPECT_FALSE(credentials->get_state().is_renewing);
+}
 
 TEST_F(EntitlementLibraryTest, FetchRenewsItsToken) {
   const studio::TokenIssuer issuer(issuer_key_path);
