@@ -27,6 +27,8 @@ Result<Token> TokenRenewer::request_token() const try {
   return parse_token_text(get_token_(format_console_public_key(credentials_->get_public_key())));
 } catch (const std::exception& error) {
   return make_error(ErrorCode::kNotEntitled, "{}", error.what());
+} catch (...) {
+  return make_error(ErrorCode::kNotEntitled, "get_token has thrown an object that is not a std::exception");
 }
 
 }  // namespace rankcast::client

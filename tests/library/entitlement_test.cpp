@@ -77,6 +77,9 @@ TEST_F(EntitlementLibraryTest, RefusalNamesTheFailureOfTheLoginService) {
   const Outcome outcome = Fetch(options).wait_for_outcome();
   EXPECT_EQ(outcome.status, Status::kNotEntitled);
   EXPECT_THAT(outcome.message, HasSubstr("HTTP 403"));
+  struct LoginFailure {};
+  options.get_token = [](const std::string& /*key*/) -> std::string { throw LoginFailure{}; };
+  EXPECT_EQ(Fetch(options).wait_for_outcome().status, Status::kNotEntitled);
 }
 
 TEST_F(EntitlementLibraryTest, FetchesOfOneClientEachPresentTheirToken) {

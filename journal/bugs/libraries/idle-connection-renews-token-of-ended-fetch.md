@@ -6,3 +6,8 @@ A `Client` keeps the connection of a successful fetch for 30 s, with that fetch'
 The connection then called the renewal handler of the destroyed fetch. With a token of 3 s and an unpublish after 4 s, the process ended with SIGSEGV.
 
 The fetch now removes its handler before the connection becomes idle. The test omits the origins, because a token that is valid for one fetch and expires soon after it depends on wall time.
+
+The same review had two smaller finds:
+
+- A `get_token` that threw anything but a `std::exception` aborted the process. It is now a failed renewal (`RefusalNamesTheFailureOfTheLoginService`).
+- A fetch whose `get_token` fails succeeds on the idle connection of an entitled fetch, until that token expires. The process has held that token, so the manual states this, and the code is unchanged.
