@@ -40,6 +40,8 @@ def make_paid_fetch(token, **changes):
     ("explicit_error", [make_paid_fetch("valid", **REFUSAL)]),
     ("explicit_error", [make_fetch(name="/paid/title/absent", token="missing", **FAILURE, exit_code=4)]),
     ("linearizability", [make_query("list", name="/paid/title", token="valid")]),
+    ("explicit_error", [make_unpublish(), dataclasses.replace(EXPORT, **FAILURE, exit_code=4)]),
+    ("", [make_unpublish(end_s=8.5), dataclasses.replace(EXPORT, **FAILURE, exit_code=4)]),
     ("mirror_secrecy", [dataclasses.replace(EXPORT, readable_names=[PAID_NAME])]),
     ("mirror_progress", [EXPORT, make_paid_fetch("valid", **MIRROR_ONLY, **FAILURE, exit_code=3, end_s=70)]),
     ("", [EXPORT, make_paid_fetch("valid", **MIRROR_ONLY, **FAILURE, exit_code=3, end_s=70),

@@ -39,7 +39,12 @@ class AccessChecker(Checker):
     def _list_exit_codes(self, operation: Operation) -> set[int]:
         """Without a token, the exit code does not show whether the name exists."""
         codes = super()._list_exit_codes(operation)
-        if not can_read(operation) or not operation.targets or operation.kind == "mirror":
+        if not can_read(operation) or not operation.targets:
+            codes.discard(EXIT_NOT_FOUND)
+        # An export fails if a name is withdrawn between its listing and its copy.
+        if operation.kind == "mirror" and not any(
+                unpublish.start_s < operation.end_s and unpublish.end_s > operation.start_s
+                for unpublish in self._history.find_operations("unpublish")):
             codes.discard(EXIT_NOT_FOUND)
         return codes if is_entitled(operation) else codes | {EXIT_NOT_ENTITLED}
 
