@@ -164,6 +164,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Tests and CI
 
 - [Independent check of the promises](promise-check.md)
+- [The history check on separate machines](promise-check-machines.md)
 - [Checking the promises on random fault schedules](promise-checker.md)
 - [Telling a fix from a change of timing](failed-seeds.md)
 - [Tests that hold for any nearby constants](seeded-tests.md)

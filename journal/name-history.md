@@ -109,3 +109,13 @@ passed 3,000 seeds before the review and the black-box check found the defects a
 
 With those defects fixed, seeds 100001 to 110000 passed: 178,608 definite changes, 159,857 confirmed resolves and 306,447 faults, with 104,348
 disk losses. That source preceded the last tuning of congestion control.
+
+## Rules that the manual omits
+
+- A restored store drops a raised origin count if the intact stores that it reaches have done so. An origin that meets a replaced one that has kept running counts one more, until it reaches as many origins as its count.
+- A run that cannot replace another user's witness appends `-1` to `-7` to the link's name.
+- If every origin holds the content, one round of Accept suffices. A command that only needs a record reads it from a majority without a ballot, and completes an unfinished change only if it depends on the outcome.
+- A `channel set` or `unpublish` that sees the other repeats the name's previous record in a higher ballot. If a vote and a scheduled switch each lack their quorum, `channel set` leaves the slot out.
+- An overtaken `channel set` asks the channel's history, and reports its version or starts again. So does a `release` without `--at`.
+- In the majority that rejects a key, a node deducts one for each store beyond the origin count that has caught up or has the name. It disregards unreachable stores once it reaches a full set of origins that have caught up.
+- The proof that a majority has a record is their logs, or an origin's report that it has seen it there since its start.

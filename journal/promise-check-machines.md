@@ -8,3 +8,35 @@ Does the check notice it if the product omits its fsyncs?
 
 The smallest network that answers this has 10 machines: 3 origins, so that a majority survives one loss, 2 parents and 2 edges, so that each tier has an alternative,
 a publisher, and 2 clients, so that one can observe what the other has missed.
+
+## Design
+
+Each machine runs one command that starts its role and appends to its own record. The machines share only their arguments: names and contents follow from the seed and the time.
+The merge produces the same `History` as a local run, so the existing checks apply unchanged.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| The checks need the times of the faults | The log of whatever injects them. That ties the check to one tool, and misses unplanned outages | Each node probes its neighbors 20 times per second while it runs. A link is live only between two round trips that are at most 0.5 s apart, so a crash, a pause and a one-way partition all count |
+| A replaced machine loses its record | Copying records during the run | Its neighbors have recorded their round trips with it. A reply has the IDs of the run and of the disk, which tell a reboot from a replacement |
+| Linearizability needs one clock | Wall clocks, which differ by tens of milliseconds | The fastest round trip to the publisher in each 10 s bounds a clock's offset and drift. Each operation is widened by those bounds, so an error of a clock can hide a violation of that size, but cannot cause one |
+| A restarted origin repairs a lost copy from the others, which hides a missing fsync | Restarting one origin at a time, alone | Its machine hashes the store before the daemon starts |
+| A power loss kills the recorder with its fetches | Dropping those fetches | It records each start, and completes the record from the disk after the restart. Outputs are reused, so the next fetch sees whether the last one was durable |
+
+## Results
+
+Measured on 10 virtual machines with 1 or 2 cores and an MTU of 1,500. The clients had a round trip of 20 ms and 4% loss in each direction. The limit of a stall was 3 s, as on one machine. Each row is one run.
+
+| Build and profile | Faults | Commands | Clock error | Longest stall | Violations |
+|---|---|---|---|---|---|
+| `787e7854` with fsync disabled, `names`, 30 s | Power loss of all origins and of one client | 382 | 24 ms | 1.86 s | 104, among them 24 of `durable_copies` and 7 of `durable_outputs` |
+| `787e7854`, `names`, 270 s | 14 power losses of machines, twice of all origins at once; 4 partitions, 2 of them one-way; 2 pauses; a kill; an origin and a parent replaced | 3,116 | 32 ms | 2.45 s | 0 |
+| `787e7854`, `crowd`, 170 s | 6 power losses, once of all origins; a partition; a pause; an edge replaced | 284 | 27 ms | 0.54 s | 0 |
+
+The first row shows that the power losses are real, and that the check notices them. The derived outages agreed with the injected ones, except that they begin up to 2 s early where both ends of a link lost their last rows.
+
+The faults did not excuse most commands. In the second run, 939 of 1,080 successful fetches had to return a current record, 429 of 553 publishes had a majority throughout, and the origins had 367 confirmed copies at their restarts.
+In the third, 98% of the consoles arrived at a full port, and one sample of `rankcast_waiting_consoles` showed 13 and 6 at the two edges. Its 40 timeouts all named only an edge that was down or cut off.
+
+A replacement took 40 to 49 s and delayed the later faults by as much. In the second run the replaced parent therefore returned 22 s after the load, and two planned power losses did not take place.
+
+Not covered: directories, channels and embargoes under a real power loss, a reboot of the kernel (the power loss drops unsynced writes and kills the processes), and the loss of the publisher.

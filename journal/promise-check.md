@@ -253,6 +253,52 @@ Each seed ran once, for 45 s. The load average was 30 to 45 during the first fou
 | `00b810e`: the search for a planted bug starts at seed 69 | As strict; it tries the same seeds |
 | `a8873b0`: repeated quarantine reports, and 45% instead of 26% of corruption | As strict; new cases cover 23% and 30% |
 
+## Components, tokens, mirrors and restores
+
+A model that wrote none of the product compared the manual with what the four profiles check.
+
+| Promise of the manual | Before | Now |
+|---|---|---|
+| A console at a full port waits only for others, does not time out, and takes at most twice its time under equal sharing | `crowd`: `progress`, `wait`, `fair_time` | The same. The summary has the fraction of the consoles that arrived at a full port |
+| An update replaces only its own component, and `uninstall` removes only that. A killed one recovers to the old or the new set | One component | `components`: `components` |
+| The highest priority supplies a common file, in any order of the fetches. An overridden file returns, and no other file remains | No | `components`: `overrides`, `user_files` |
+| Without a valid token, nobody fetches, resolves or lists a restricted name, or learns whether it exists. A valid one is never refused | No | `access`: `entitlement`, `explicit_error` |
+| A mirror cannot alter or truncate content, or override a router that reaches the origins | No | `access`: `integrity`, `atomic_output`, `linearizability` |
+| A mirror supplies what it has exported during any outage of the routers, and nothing that was withdrawn before its last export | No | `access`: `mirror_progress`, `mirror_withdrawal` |
+| A mirror has no restricted name or byte | No | `access`: `mirror_secrecy` |
+| Restored origins refuse changes until `recover-history`, which can be killed and repeated. It imports a lost unpublish, withdraws a lost publish, and keeps all else | No | `restore`: `explicit_recovery`, `linearizability` |
+| Confirmed copies and completed outputs survive a power loss | No | [Separate machines](promise-check-machines.md): `durable_copies`, `durable_outputs` |
+
+Each new check has a recorded history with a planted violation in `tests/e2e/test_promise_profiles.py` or `test_promise_machines.py`. CI runs only those for the new profiles, because a run on real processes takes a minute and depends on the machine's load.
+
+Still not covered: the order itself (only its bound on each console), overflow to other regions, TCP and proxies, `--adopt`, staged and preloaded components, the renewal of a token, `--max-wait`,
+channels on a mirror, and channels and embargoes across a restore. Directed tests cover those.
+
+Each seed ran once for 45 s on `787e7854`, on 3 cores of a machine with a load average of 60 to 200.
+
+| Profile and seeds | Commands | Faults | Violations |
+|---|---|---|---|
+| `transfers`, 9101 and 9102 | 578 | 204 | 0 |
+| `names`, 9201 and 9202 | 1,592 | 106 | 0, and one expected failure of `contended_progress` |
+| `releases`, 9301 and 9302 | 1,814 | 120 | 0 |
+| `crowd`, 9001 and 9002 | 247 | 123 | 0 |
+| `components`, 9501 and 9502 | 1,358 | 115 | 0 |
+| `access`, 9401 to 9404 | 2,508 | 274 | 3 |
+| `restore`, 9601 to 9603 | 1,977 | 175 | 0 |
+
+- In seeds 9403 and 9404, `mirror` exited 4, because a name was withdrawn between its listing and its copy. The manual says that a content that cannot be copied fails the command, so the new check was wrong. It now accepts that code beside a concurrent unpublish only.
+  Its first version also rejected the file `.rankcast-channels`, in which a fetch with a mirror saves its record.
+- In seed 9404, a fetch had all data after 0.6 s, and committed 3.2 s later without a confirmation: one of two origins was down, the other had just restarted, and one of its two routers was killed meanwhile. The manual states that wait. The limit of 3 s is unchanged.
+
+### Measurements that the manual no longer has
+
+- Ten updates of 6,000 files lost power on virtual machines, before, during and after their commits. Each left the old version, the new one or the marker, and the same command completed it.
+- On three virtual machines, both origins lost power within 0.5 s of the acknowledgement of 5 publishes. All 10 fetches from a single origin were identical to their source. With fsync disabled, both origins lost the content.
+- Beside 64 greedy sessions and with an 8 MiB cache, a 10 MB fetch took up to 8 s instead of 0.1 s.
+- In three simulated crowds of 48, 10% loss cost at most 1.19 times the loss-free time under equal sharing, and 1.53 times the loss-free time in the order.
+- Simulated at 100 Mbit/s and 20 ms, with mean loss bursts of 4 and 8 packets, up to 0.7% of the fetches below 100 kB exceeded the factor of 2.
+- Of 700 fresh seeds of `rankcast-testbed check`, 200 of them with four timer resolutions, one left a request in the tables of its routers.
+
 ## Second client
 
 `tests/e2e/second_client` was written from `docs/protocol.md` and `docs/content-format.md` before reading `src/`, and
