@@ -71,6 +71,7 @@ void PathSampler::add_packet(TimePoint now, const DataArrival& arrival, const Se
   const double arrival_spacing_s = to_seconds(now - newest_arrival_time_);
   const double send_spacing_s = to_seconds(arrival.send_time - previous.send_time);
   sample_.duration_s += arrival_spacing_s;
+  sample_.max_arrival_spacing_s = std::max(sample_.max_arrival_spacing_s, arrival_spacing_s);
   sample_.send_duration_s += send_spacing_s;
   if (const double count = arrival.stream_packet_count; count > 0) {
     link_rate_.add_pair(0);  // A stream hides the dispersion.

@@ -33,6 +33,7 @@ struct PathSample {
   double duration_s = 0;
   double active_duration_s = 0;  ///< Without the time in which the sender was idle.
   double send_duration_s = 0;
+  double max_arrival_spacing_s = 0;
   double sender_stall_s = 0;  ///< The longest time by which a sender with queued packets was late.
 
   double mean_delay_s = 0;

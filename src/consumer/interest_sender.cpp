@@ -224,10 +224,15 @@ void InterestSender::move_request(TimePoint now, const Move& move) {
 void InterestSender::expedite_requests(TimePoint now, GenerationFetch& fetch) {
   for (const uint64_t tag : std::vector(fetch.request_tags)) {
     const OutstandingRequest& request = tables_->requests.get_request(tag);
-    if (!request.is_expedited && !request.is_cancelled &&
-        request.state != OutstandingRequest::State::kAnswered && !fetch.is_held_by(*request.hop) &&
-        fetch.find_rejection(now, request.hop->face_id) == nullptr)
+    if (request.is_expedited || request.is_cancelled ||
+        request.state == OutstandingRequest::State::kAnswered || fetch.is_held_by(*request.hop))
+      continue;
+    if (fetch.find_rejection(now, request.hop->face_id) == nullptr) {
       send_reservation(now, fetch, *request.hop);
+    } else {
+      // A hop can reject the reservation and keep the request, so no later event would update the fetch.
+      blocked_keys_.push_back(fetch.key);
+    }
   }
 }
 

@@ -72,6 +72,26 @@ TEST(CongestionControllerTest, QueueOfOneGenerationDoesNotEndStartupFarBelowTheL
   EXPECT_GT(controller->update_allowance(now).pacing_rate_pps, 0.7 / to_seconds(kLinkPacketTime));
 }
 
+TEST(CongestionControllerTest, OutageDuringAnOverloadIsNoMeasureOfTheCapacity) {
+  const auto controller = make_congestion_controller(20ms, kPeerInitialWindowPackets);
+  TimePoint send_time{100 * kProbePeriod + get_phase_end(ProbePhase::kReference)};
+  uint64_t sequence_number = 0;
+  const auto deliver_packets = [&](int packet_count, uint64_t sequence_step, Duration queue_delay) {
+    for (int index = 0; index < packet_count; ++index, send_time += 5ms) {
+      sequence_number += sequence_step;
+      controller->handle_data(send_time + queue_delay, {sequence_number, send_time.time_since_epoch()});
+      controller->update_allowance(send_time + queue_delay);
+    }
+  };
+  // The link delivers 200 packets/s. Its buffer fills, and then drops half of the packets.
+  deliver_packets(40, 1, 0ms);
+  deliver_packets(40, 2, 100ms);
+  send_time += kProbePeriod;
+  sequence_number += 100;
+  deliver_packets(2, 1, 100ms);
+  EXPECT_GT(controller->get_delivery_rate_pps(), 50);
+}
+
 /// Returns the pacing rate after 10 s on a path of 10,000 packets/s without queue or loss. Marks
 /// start after 1 s.
 double run_with_marks(uint64_t packets_per_mark) {

@@ -55,5 +55,25 @@ TEST_F(ExpeditedOrderTest, ResumedGenerationDoesNotPassAnExpeditedOne) {
   wait_for_generation(kResumedIndex);
 }
 
+TEST_F(ExpeditedOrderTest, RejectedReservationIsRepeated) {
+  route_.distance = 1;
+  MemoryServer& server = add_server(100, 20ms);
+  server.behavior = MemoryServer::Behavior::kWait;
+  create_content(kGenerationBytes);
+  consumer_.request_generation(manifest_, 0, {});
+  network_.run_for(1s);
+  const auto count_expedited_interests = [&] {
+    return std::ranges::count_if(server.interests, &Interest::is_expedited);
+  };
+
+  // The server rejects the reservation, and keeps the earlier request.
+  server.behavior = MemoryServer::Behavior::kReject;
+  consumer_.request_generation(manifest_, 0, {.stall_time = network_.get_time()});
+  ASSERT_TRUE(network_.run_until([&] { return count_expedited_interests() == 1; }, 1s));
+  server.behavior = MemoryServer::Behavior::kWait;
+  network_.run_for(2s);
+  EXPECT_EQ(count_expedited_interests(), 2);
+}
+
 }  // namespace
 }  // namespace rankcast

@@ -36,8 +36,9 @@ class RecordingNode final : public FaceListener, public InterestHandler, public 
                      const GenerationKey& /*key*/) override {
     ++cancel_count;
   }
-  void handle_slice(TimePoint /*now*/, uint64_t /*tag*/, const ReceivedSlice& slice) override {
+  void handle_slice(TimePoint /*now*/, uint64_t tag, const ReceivedSlice& slice) override {
     ++slice_count;
+    if (slice_tags.empty() || slice_tags.back() != tag) slice_tags.push_back(tag);
     std::array<uint8_t, kSliceBytes> expected{};
     generation->encode_slices(slice.stripe, std::array{SliceOutput{slice.seed, expected.data()}});
     EXPECT_TRUE(std::ranges::equal(slice.payload, expected));
@@ -63,6 +64,7 @@ class RecordingNode final : public FaceListener, public InterestHandler, public 
   size_t waiting_count = 0;
   std::vector<Bytes> messages;
   std::vector<RequestId> interest_ids;
+  std::vector<uint64_t> slice_tags;  ///< One for each run of slices with the same tag.
   std::vector<NackReason> nack_reasons;
 };
 

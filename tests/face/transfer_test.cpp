@@ -31,6 +31,17 @@ TEST_P(FaceRoleTest, DeliversTheRequestedCountOverADamagingLink) {
   EXPECT_EQ(initiator_->down_count, 0);
 }
 
+TEST_P(FaceRoleTest, OnlyARoutersExpeditedInterestPassesUpToSevenOthers) {
+  constexpr uint64_t kExpeditedTag = 12;
+  start_nodes(GetParam(), make_symmetric_link(1000, 20ms));
+  request_generations(kExpeditedTag);
+  Interest interest = kFullInterest;
+  interest.is_expedited = true;
+  ASSERT_TRUE(initiator_->faces.send_interest(initiator_->face_id, interest, kExpeditedTag));
+  ASSERT_TRUE(wait_for_generations(kExpeditedTag + 1, 10s));
+  EXPECT_EQ(initiator_->slice_tags.at(GetParam() == Role::kRouter ? 5 : 12), kExpeditedTag);
+}
+
 TEST_P(FaceRoleTest, DeliversMessagesOnceAndInOrder) {
   start_nodes(GetParam(), make_damaging_link());
   std::vector<Bytes> expected;

@@ -24,6 +24,11 @@ constexpr uint64_t kMaxSmallFetchSlices = 512;
 // Independent loss of 10% rarely drops this many slices in a row.
 constexpr uint8_t kMinBurstSlices = 5;
 
+// An expedited Interest is queued as if it had arrived this many Interests earlier, which covers the request
+// window of a slow link. An absolute priority would starve the Interests that are expedited after their
+// arrival (journal/bugs/transfers/ordered-origin-answers-time-out-expedited-miss.md).
+constexpr uint32_t kExpeditedAgeOffset = 8;
+
 // Chooses source segments while the Interest's range lasts, and then combinations that the face has not sent.
 void assign_seeds(SliceBatch& batch, OpenInterest& open_interest, size_t segment_count) {
   const StripeIndex stripe = batch.run.stripe;
@@ -92,7 +97,8 @@ void AnswerQueue::answer_interest(OpenInterest& open_interest, std::shared_ptr<c
     // A miss that has waited for the upstream does not wait again behind the hits that followed it.
     Queue& queue = get_initial_queue(open_interest);
     const auto get_age = [&](const OpenInterest* queued) {
-      return next_serial_number_ - queued->serial_number;
+      const bool is_expedited = queued->interest.is_expedited && !is_client_;
+      return next_serial_number_ - queued->serial_number + (is_expedited ? kExpeditedAgeOffset : 0);
     };
     queue.insert(std::ranges::upper_bound(queue, get_age(&open_interest), std::greater{}, get_age),
                  &open_interest);

@@ -1,7 +1,7 @@
 """Detects this fault in the simulator: a console with a live path times out behind a corrupting router
 and an intact one whose uplink carries one generation per second.
 
-Only about 1 in 600 timings shows it, and each change of the protocol selects other ones.
+Each of its causes showed in only about 1 of 600 timings, and each change of the protocol selects other ones.
 The sweep takes 12 CPU minutes.
 
 Expected: no timing of the seed has a violation. CONTROL=1 runs only the first timing.
