@@ -1,9 +1,18 @@
 #include "runtime/curl_library.hpp"
 
+#include <openssl/crypto.h>
+
 #include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
+
+/// libcurl can have its own copy of OpenSSL. The exit handler of that copy would run before the destructors
+/// of the application's globals, which can still own a running fetch.
+void disable_curl_openssl_exit_handler() {
+  if (const Result<void*> address = get_platform().load_curl_function("OPENSSL_init_crypto"))
+    reinterpret_cast<decltype(&OPENSSL_init_crypto)> (*address)(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 Result<CurlLibrary> load_curl_functions() {
   Result<> result;
@@ -33,6 +42,7 @@ Result<CurlLibrary> load_curl_functions() {
   load_function(curl.url_cleanup, "curl_url_cleanup");
   load_function(curl.free, "curl_free");
   if (!result) return make_error(ErrorCode::kUnavailable, "cannot load libcurl: {}", result.error().message);
+  disable_curl_openssl_exit_handler();
   if (const CURLcode code = global_init(CURL_GLOBAL_DEFAULT); code != CURLE_OK)
     return make_error(ErrorCode::kUnavailable, "cannot initialize libcurl: {}", curl.easy_strerror(code));
   return curl;
