@@ -12,6 +12,10 @@ constexpr Duration kRecordRefreshInterval = 60s;
 /// of its time on its round trip.
 constexpr Duration kTargetRequestDuration = 2s;
 
+/// A request moves to an idle mirror once a generation has taken this many times as long as there. If the
+/// console's own link is slow, each move thus multiplies the time until the next.
+constexpr int kSlowRequestFactor = 4;
+
 constexpr Duration kFirstMirrorRetryDelay = 250ms;
 constexpr int kMaxMirrorRetryDoublings = 5;
 
@@ -108,7 +112,7 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
       });
   if (!taken) return 0;
   request->query = {taken->content, taken->range, content_secret_};
-  request->start_time = now;
+  request->start_time = request->generation_start_time = now;
   request->count = taken->range.end - taken->range.begin;
   request->handle = source_->request_range(
       request - requests_.begin(), request->query,
@@ -127,6 +131,7 @@ void MirrorPath::handle_generation(TimePoint now, RangeRequest& request,
                                    std::shared_ptr<const Generation> generation) {
   progress_time_ = now;
   range_retry_ = {};
+  generation_duration_ = now - std::exchange(request.generation_start_time, now);
   const GenerationKey key{request.query.content->content_id, request.query.range.begin++};
   listener_->handle_mirror_generation(now, key, std::move(generation));
 }
@@ -160,6 +165,19 @@ void MirrorPath::return_request(RangeRequest& request) {
 
 void MirrorPath::return_requests() {
   for (RangeRequest& request : requests_) return_request(request);
+}
+
+bool MirrorPath::return_slow_request(TimePoint now, const MirrorPath& idle_mirror) {
+  const Duration timeout =
+      std::max(kTargetRequestDuration, kSlowRequestFactor * idle_mirror.generation_duration_);
+  for (RangeRequest& request : requests_) {
+    if (!request.handle || now < request.generation_start_time + timeout) continue;
+    generation_duration_ = std::max(generation_duration_, now - request.generation_start_time);
+    request.max_count = 1;
+    return_request(request);
+    return true;
+  }
+  return false;
 }
 
 void MirrorPath::cancel_content(const ContentId& content_id) {

@@ -38,6 +38,9 @@ class MirrorPath {
   void return_requests();
   void cancel_content(const ContentId& content_id);
 
+  /// Gives the consumer one request that `idle_mirror` would complete much sooner. Returns false if none is.
+  bool return_slow_request(TimePoint now, const MirrorPath& idle_mirror);
+
   [[nodiscard]] PathIndex get_index() const { return index_; }
   [[nodiscard]] MirrorSource& get_source() const { return *source_; }
   [[nodiscard]] const std::optional<MirrorAnswer>& get_answer() const { return answer_; }
@@ -57,8 +60,9 @@ class MirrorPath {
     MirrorRangeQuery query;  ///< Its range has the generations that are missing.
     MirrorRequest handle;    ///< Null if the connection is free.
     TimePoint start_time;
-    GenerationIndex count = 0;      ///< Of its generations at `start_time`.
-    GenerationIndex max_count = 2;  ///< For the next request. It follows the rate of the connection.
+    TimePoint generation_start_time;  ///< Of its first missing generation.
+    GenerationIndex count = 0;        ///< Of its generations at `start_time`.
+    GenerationIndex max_count = 2;    ///< For the next request. It follows the rate of the connection.
   };
 
   struct RetryState {
@@ -91,6 +95,7 @@ class MirrorPath {
   RetryState record_retry_;
   std::array<RangeRequest, kMirrorConnectionCount> requests_;
   RetryState range_retry_;
+  Duration generation_duration_{};  ///< Of the last generation that has arrived or was too slow.
   TimePoint progress_time_ = TimePoint::min();
 };
 

@@ -68,6 +68,7 @@ TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
     if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now, query_);
     if (is_usable && (replaces_routers_ || is_wait_too_long(now, mirror))) {
       start_requests(now, mirror, demand.remaining_count);
+      take_slow_requests(now, mirror, demand.remaining_count);
     } else {
       mirror.return_requests();
     }
@@ -121,6 +122,15 @@ void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror, size_t remaini
     if (size_bytes == 0) return;
     paced_request_time_ = now;
     pacing_time_ = now + from_seconds(static_cast<double>(size_bytes) / bytes_per_second);
+  }
+}
+
+void MirrorSet::take_slow_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count) {
+  if (mirror.has_requests() || !mirror.get_answer() || mirror.get_error() || now < pacing_time_) return;
+  for (MirrorPath& other : mirrors_) {
+    if (!other.return_slow_request(now, mirror)) continue;
+    start_requests(now, mirror, remaining_count);
+    return;
   }
 }
 

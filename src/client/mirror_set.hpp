@@ -53,6 +53,9 @@ class MirrorSet {
   /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.
   [[nodiscard]] bool is_wait_too_long(TimePoint now, const MirrorPath& mirror) const;
   void start_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count);
+
+  /// If `mirror` works and is idle, moves to it one request with which a much slower one delays the fetch.
+  void take_slow_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count);
   void continue_lookup(size_t mirror_index, const std::string& name,
                        const NameLookup::RecordHandler& handler);
 

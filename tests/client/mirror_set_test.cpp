@@ -30,6 +30,26 @@ TEST_F(MirrorSetTest, SuppliesEverythingAtItsRateWithoutRouters) {
   EXPECT_LT(network.get_elapsed_time(), 22s);
 }
 
+TEST_F(MirrorSetTest, MovesTheRequestsOfASlowMirrorToAnIdleOne) {
+  network.block_link(server.link);
+  mirror.rate_bps = 1e5;
+  SimulatedMirror::add_path(*this);
+  start_fetch();
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_LT(network.get_elapsed_time(), 25s);
+}
+
+TEST_F(MirrorSetTest, TwoSlowMirrorsDoNotCancelEachOtherForever) {
+  network.block_link(server.link);
+  options.timeout = 60s;  // A SimulatedMirror shows no progress within a generation.
+  SimulatedMirror& other_mirror = SimulatedMirror::add_path(*this);
+  start_fetch();
+  network.run_for(8s);
+  mirror.rate_bps = other_mirror.rate_bps = 1e6;
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(fetch->get_progress().mirror_bytes, kSizeBytes);
+}
+
 TEST_F(MirrorSetTest, BridgesAnOutageAndThenStops) {
   start_fetch();
   network.run_for(3s);

@@ -11,7 +11,6 @@ class SimulatedMirror final : public MirrorSource {
  public:
   static constexpr Duration kRoundTrip = 20ms;
 
-  /// Adds a path to a mirror whose connections have 40 Mbit/s together.
   static SimulatedMirror& add_path(FetchFixture& fixture) {
     const auto mirror = std::make_shared<SimulatedMirror>(fixture);
     fixture.options.paths.push_back({.label = "mirror", .mirror = mirror});
@@ -42,7 +41,7 @@ class SimulatedMirror final : public MirrorSource {
     Duration delay = kRoundTrip;
     for (GenerationIndex index = query.range.begin; index < query.range.end; ++index) {
       const size_t size_bytes = ContentLayout(query.content->size_bytes).get_generation_size(index);
-      delay += from_seconds(static_cast<double>(size_bytes) * 8 * kMirrorConnectionCount / 40e6);
+      delay += from_seconds(static_cast<double>(size_bytes) * 8 * kMirrorConnectionCount / rate_bps);
       schedule_handler(lifetime, delay, [=, this](TimePoint now) {
         received_bytes_ += size_bytes;
         handle_generation(now, Generation::allocate(size_bytes, PayloadMode::kOmitted));
@@ -57,6 +56,7 @@ class SimulatedMirror final : public MirrorSource {
 
   TimePoint expiry_time = testbed::kNetworkStartTime + 1h;  ///< Later requests for the record fail.
   std::optional<Duration> max_wait;
+  double rate_bps = 40e6;  ///< Of all connections together.
 
  private:
   std::pair<MirrorRequest, std::weak_ptr<bool>> make_request() {
