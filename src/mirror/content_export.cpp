@@ -58,9 +58,12 @@ class ContentExport::Output final : public FetchOutput {
     tasks_.submit_task(
         object.begin / kGenerationsPerObject % kMaxPendingObjectCount,
         [owner = owner_, object, complete = std::move(partial_objects_.extract(object.begin).mapped())] {
-          return replace_whole_file(*owner->file_system_,
-                                    owner->root_ / owner->files_.get_object_path(object.begin),
-                                    encode_object(owner->files_, complete));
+          const std::filesystem::path path = owner->root_ / owner->files_.get_object_path(object.begin);
+          Result<> result =
+              replace_whole_file(*owner->file_system_, path, encode_object(owner->files_, complete));
+          // On a full disk, the temporary file would take the space of the records and of smaller contents.
+          if (!result) std::ignore = owner->file_system_->remove_file(path.string() + ".new");
+          return result;
         },
         std::bind_front(&Output::handle_written_object, this));
   }
@@ -158,7 +161,14 @@ Result<> ContentExport::prepare_directory() {
   state_ = *old_state;
   HoleState state{get_all_data().subtract_set(published_)};
   if (state != *old_state) {
-    state.holes.add_ranges(old_state->holes.get_ranges());
+    // An absent object keeps no old hole, so that it is not copied again after an interruption.
+    for (GenerationRange object; object.end < files_.get_layout().get_data_generation_count();) {
+      object = files_.get_object_range(object.end);
+      const GenerationSet old_holes = GenerationSet{object}.intersect_set(old_state->holes);
+      if (!old_holes.is_empty() &&
+          file_system_->get_status(root_ / files_.get_object_path(object.begin)) != std::nullopt)
+        state.holes.add_ranges(old_holes.get_ranges());
+    }
     RANKCAST_RETURN_IF_ERROR(store_state({state.holes, false}));
   }
   std::set<std::string> expected_names{std::string(kHoleStateFileName)};

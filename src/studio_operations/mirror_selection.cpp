@@ -44,7 +44,7 @@ class VersionSelector {
       return;
     version->contents.push_back(manifest);
     if (!manifest.is_alias() && !embargoed_timestamps_.contains(manifest.timestamp))
-      add_name(*version, publication);
+      add_name(*version, publication, version->contents.size() - 1);
   }
 
   void add_channel(const PublicationInfo& publication) {
@@ -82,7 +82,8 @@ class VersionSelector {
     return entry != versions_.end() && entry->second.reference == reference ? &entry->second : nullptr;
   }
 
-  void add_name(MirroredVersion& version, const PublicationInfo& publication) const {
+  void add_name(MirroredVersion& version, const PublicationInfo& publication,
+                size_t content_index = 0) const {
     const NameRecord& record = publication.record;
     // An origin lists an internal name before the end of its vote.
     if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
@@ -90,7 +91,7 @@ class VersionSelector {
     MirrorRecordFile file{record.get_name()};
     if (const PrivateKey* key = find_issuer_key(file.name))
       file.name_key = IssuerKey(*key).derive_name_key(file.name);
-    version.names.push_back({file, record});
+    version.names.push_back({file, record, content_index});
   }
 
   const MirrorSyncOptions* options_;

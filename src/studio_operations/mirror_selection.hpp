@@ -10,6 +10,7 @@ namespace rankcast {
 struct MirroredName {
   MirrorRecordFile file;
   NameRecord record;
+  size_t content_index = 0;  ///< In MirroredVersion::contents.
 };
 
 /// A published name with its aliases, rollback deltas, waypoint records and channels.

@@ -33,6 +33,11 @@ std::shared_ptr<File> lock_mirror_directory(FileSystem& file_system, const std::
   return marker;
 }
 
+/// A console installs a version also without its rollback deltas and waypoint records.
+bool is_optional_content(const Manifest& manifest) {
+  return is_internal_name(manifest.name) && !manifest.is_alias();
+}
+
 class MirrorSync {
  public:
   MirrorSync(const PublisherContext& context, const MirrorSyncOptions& options)
@@ -42,6 +47,9 @@ class MirrorSync {
     const std::shared_ptr<File> lock = lock_mirror_directory(*file_system_, options_->directory);
     listing_time_ = get_unix_timestamp();
     versions_ = select_mirrored_versions(list_publications(*context_, "/"), *options_);
+    if (versions_.empty())
+      context_->handle_warning(fmt::format(
+          "--trust covers no released version under {}, so the mirror becomes empty", options_->name_prefix));
     plan_contents();
     remove_withdrawn_files();
     for (auto& [directory, content] : contents_) {
@@ -49,11 +57,11 @@ class MirrorSync {
       missing_bytes_ += content.count_missing_bytes();
     }
     // A long copy must delay neither a rollback nor the renewal of the other records.
-    std::ranges::stable_partition(versions_, std::bind_front(&MirrorSync::is_version_complete, this));
+    for (const MirroredVersion& version : versions_) write_records(version);
     Result<> first_result;
     for (const MirroredVersion& version : versions_) {
       const Result<> result = copy_contents(version);
-      if (result) write_records(version);
+      write_records(version);
       if (first_result) first_result = result;
     }
     get_or_throw(first_result);
@@ -90,9 +98,9 @@ class MirrorSync {
         remove_other_entries(*file_system_, options_->directory / kMirrorContentDirectory, content_names));
   }
 
-  bool is_version_complete(const MirroredVersion& version) {
+  bool is_version_installable(const MirroredVersion& version) {
     return std::ranges::all_of(version.contents, [&](const Manifest& manifest) {
-      return get_content(version, manifest).is_complete();
+      return is_optional_content(manifest) || get_content(version, manifest).is_complete();
     });
   }
 
@@ -110,7 +118,9 @@ class MirrorSync {
                .total_bytes = missing_bytes_}))
         node.cancel_fetch();
     };
-    for (const Manifest& manifest : version.contents) {
+    std::vector<Manifest> manifests = version.contents;
+    std::ranges::stable_partition(manifests, std::not_fn(is_optional_content));
+    for (const Manifest& manifest : manifests) {
       ContentExport& content = get_content(version, manifest);
       if (content.is_complete()) continue;
       // An alias does not resolve, so each fetch resolves the version.
@@ -122,12 +132,17 @@ class MirrorSync {
     return {};
   }
 
+  /// Skips the names that lack a content, and those that an earlier call has handled.
   void write_records(const MirroredVersion& version) {
+    if (!is_version_installable(version)) return;
     const uint64_t lifetime_us = options_->record_lifetime / 1us;
     MirrorRecord record{.content_secret = version.content_secret};
     if (options_->max_wait)
       record.max_wait = std::chrono::floor<std::chrono::milliseconds>(*options_->max_wait);
     for (const MirroredName& name : version.names) {
+      if (!get_content(version, version.contents[name.content_index]).is_complete() ||
+          !handled_names_.insert(name.file.name).second)
+        continue;
       const std::filesystem::path path = options_->directory / name.file.get_path();
       const Result<MirrorRecord> stored =
           name.file.open_record(get_or_throw(read_whole_file(*file_system_, path)), *options_->trust_store,
@@ -152,6 +167,7 @@ class MirrorSync {
   uint64_t listing_time_ = 0;
   std::vector<MirroredVersion> versions_;
   std::map<std::string, ContentExport> contents_;  ///< By their directories.
+  std::set<std::string> handled_names_;
   uint64_t missing_bytes_ = 0;
   MirrorSyncResult result_;
 };

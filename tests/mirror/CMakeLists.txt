@@ -1,1 +1,1 @@
-rankcast_add_test(mirror rankcast_mirror)
+rankcast_add_test(mirror rankcast_mirror rankcast_testbed_disk)
