@@ -25,14 +25,16 @@ def test_origins_log_the_identity_and_the_key_of_each_change(network):
         wait_until(lambda: expected_changes <= set(list_changes(origin, r"key \w{64}")), "the switch")
     network.run_unpublish(content, "--force")
     for origin in origins:
-        assert "unpublish /game/1" in list_changes(origin, r"key \w{64}")
+        # A thread writes the log, so a line can follow the reply. The earlier lines precede it.
+        wait_until(lambda: "unpublish /game/1" in list_changes(origin, r"key \w{64}"), "the unpublish")
         changes = list_changes(origin, r"identity build-7 at 127\.0\.0\.1:\d+")
         assert "publish /game/1 under embargo" in changes and "unpublish /game/1" not in changes
     assert any("channel-set /game/stable to /game/1 at its release"
                in list_changes(origin, r"identity build-7 at \S+") for origin in origins)
 
-    line_count = origins[0].read_stderr().count("audit:")
     origins[0].terminate()
+    line_count = origins[0].read_stderr().count("audit:")
     origins[0].restart()
     wait_until(origins[0].is_ready, "the origin to catch up")
+    origins[0].terminate()
     assert origins[0].read_stderr().count("audit:") == line_count

@@ -18,22 +18,26 @@ def run_survey(network, command, name, *arguments, **options):
                                    "--network-key", network.keys.network_key, **options).stdout)
 
 
+def wait_for_complete_rollout(network, name, is_expected=lambda report: True, **options):
+    """A survey omits a node that the host delays for 0.8 s."""
+    def find_report():
+        report = run_survey(network, "rollout", name, **options)
+        return len(report["routers"]) == 3 and not report["unanswered"] and is_expected(report) and report
+
+    return wait_until(find_report, "a survey that all nodes answer")
+
+
 def test_rollout_counts_each_fetch_once_and_names_the_slowest_router(network, routers):
     content = network.publish_content(4_000_000)
     fetch = network.fetch_content(content, [routers["edge-1"], routers["edge-2"]])
     assert fetch["size_bytes"] == 4_000_000
     for name, rate in [("edge-1", "2Mbit/s"), ("edge-2", "200kbit/s")]:
         network.start_fetch(content, [routers[name]], "--rate-limit", rate)
-
-    def find_two_active_fetches():
-        report = run_survey(network, "rollout", content.name)
-        return report if report["total"]["active_fetches"] == 2 else None
-
-    rollout = wait_until(find_two_active_fetches, "two active fetches")
+    rollout = wait_for_complete_rollout(network, content.name,
+                                        lambda report: report["total"]["active_fetches"] == 2)
     assert (rollout["total"]["completed_fetches"], rollout["total"]["router_count"]) == (1, 3)
     assert [row["router"] for row in rollout["slowest_routers"]] == ["edge-2", "edge-1"]
     assert all(row["address"] == routers[row["router"]].address for row in rollout["routers"])
-    assert rollout["unanswered"] == []
     assert sum(routers[name].get_metric("rankcast_name_completed_fetches_total") for name in routers) == 1
 
 
@@ -50,8 +54,7 @@ def test_rollout_and_metrics_count_bytes_and_failures(network, routers):
     wait_until(lambda: router.get_metric("rankcast_console_failed_fetches_total") == 2, "both failures")
     assert router.get_metric("rankcast_console_failed_fetches_total", cause="not_found") == 1
     assert router.get_metric("rankcast_name_failed_fetches_total", name=content.name) == 1
-    total = wait_until(lambda: (total := run_survey(network, "rollout", content.name)["total"])[
-        "router_count"] == 3 and total, "all routers to answer")
+    total = wait_for_complete_rollout(network, content.name)["total"]
     assert total["router_bytes"] == router.get_metric("rankcast_name_downloaded_bytes_total")
     assert (total["mirror_bytes"], sum(total["failed_fetches"].values())) == (0, 1)
 
@@ -88,7 +91,7 @@ def test_watch_repeats_and_shows_a_paused_router(network, routers):
 
 
 def test_rollout_errors(network, routers):
-    assert len(run_survey(network, "rollout", "/missing", expected_code=4)["routers"]) == 3
+    wait_for_complete_rollout(network, "/missing", expected_code=4)
     arguments = ["rollout", "/missing", "--via", routers["parent"].address, "--network-key"]
     run_rankcast(*arguments, Keys(network.make_path("keys")).network_key, expected_code=5)
     routers["parent"].terminate()
