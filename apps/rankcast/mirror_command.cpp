@@ -22,6 +22,7 @@ void run_mirror(const MirrorArguments& arguments) {
     throw CommandError(
         {ErrorCode::kInvalidArgument,
          fmt::format("--lifetime and --max-wait can be at most {} s", kMaxMirrorDuration / 1s)});
+  if (arguments.directory.empty()) throw CommandError({ErrorCode::kInvalidArgument, "DIRECTORY is empty"});
   MirrorSyncOptions options = arguments.options;
   options.directory = std::filesystem::absolute(arguments.directory);
   options.name_prefix = get_or_throw(parse_name_prefix(options.name_prefix));

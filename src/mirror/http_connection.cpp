@@ -1,6 +1,7 @@
 #include "mirror/http_connection.hpp"
 
 #include "base/version.hpp"
+#include "content/name.hpp"
 #include "proxy/tunnel_socket.hpp"
 #include "runtime/curl_library.hpp"
 
@@ -110,6 +111,9 @@ std::string describe_failure(CURL* handle, CURLcode code, std::string_view error
     return describe_tunnel_refusal(*settings.proxy, "for the mirror", static_cast<int>(status));
   // libcurl quotes a proxy URL that it cannot use, with its password.
   if (error_text.starts_with("Unsupported proxy")) return "the proxy URL of the environment is unsupported";
+  // After an unencoded delimiter, it takes a part of the password for the host.
+  if (code == CURLE_COULDNT_RESOLVE_PROXY && !settings.proxy)
+    return "the proxy of the environment has no address";
   return error_text.empty() ? curl.easy_strerror(code) : std::string(error_text);
 }
 
@@ -140,11 +144,14 @@ Result<> HttpConnection::open_handles() {
   set_option(CURLOPT_SSL_OPTIONS, CurlInteger{CURLSSLOPT_REVOKE_BEST_EFFORT});
   set_option(CURLOPT_WRITEFUNCTION, handle_body_bytes);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): libcurl reads the proxy variables on this thread too.
-  if (const char* path = std::getenv("SSL_CERT_FILE")) set_option(CURLOPT_CAINFO, path);
-  // libcurl reads the environment itself, and also supports SOCKS there.
-  if (const ProxySettings& settings = options_->proxy_settings; settings.is_from_option) {
+  if (const char* path = std::getenv("SSL_CERT_FILE"); path != nullptr && *path != '\0')
+    set_option(CURLOPT_CAINFO, path);
+  // Otherwise libcurl reads the environment itself, for SOCKS and for http_proxy.
+  const ProxySettings& settings = options_->proxy_settings;
+  if (settings.is_from_option ||
+      (settings.error_message.empty() && to_lowercase(options_->base_url).starts_with("https:")))
     set_option(CURLOPT_PROXY, settings.proxy.value_or(HttpProxy{}).url.c_str());
-  }
+  set_option(CURLOPT_NOPROXY, settings.curl_no_proxy_list.c_str());
   if (!options_->interface_name.empty())
     set_option(CURLOPT_INTERFACE, ("if!" + options_->interface_name).c_str());
   if (!options_->source_address.empty())

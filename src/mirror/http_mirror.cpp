@@ -216,8 +216,10 @@ bool is_mirror_url(std::string_view address) {
 Result<std::string> parse_mirror_url(std::string_view url) {
   const std::string_view location = url.substr(url.find("://") + 3);
   // Messages and reports show the URL, so this one does not quote a password.
-  if (location.substr(0, location.find('/')).find('@') != std::string_view::npos)
-    return make_error(ErrorCode::kInvalidArgument, "the URL of a mirror cannot have a user name or password");
+  if (location.find('@') != std::string_view::npos)
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the URL of a mirror cannot have a user name or password; write an '@' in its path as %40");
   const auto is_forbidden = [](char character) {
     return static_cast<uint8_t>(character) <= ' ' || character == '?' || character == '#';
   };

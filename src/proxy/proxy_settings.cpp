@@ -1,5 +1,6 @@
 #include "proxy/proxy_settings.hpp"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/digest.hpp"
@@ -54,6 +55,26 @@ std::string normalize_domain(std::string_view name) {
   return fmt::format("{}{}", name.starts_with('.') ? "" : ".", to_lowercase(name));
 }
 
+std::vector<std::string_view> split_no_proxy_list(std::string_view list) {
+  std::vector<std::string_view> entries;
+  while (!list.empty()) {
+    const std::string_view entry = list.substr(0, list.find_first_of(", \t"));
+    list.remove_prefix(std::min(list.size(), entry.size() + 1));
+    if (!entry.empty()) entries.push_back(entry);
+  }
+  return entries;
+}
+
+/// libcurl accepts a '*' only as the whole list.
+std::string format_curl_no_proxy_list(std::string_view list) {
+  std::string text;
+  for (const std::string_view entry : split_no_proxy_list(list)) {
+    if (entry == "*") return "*";
+    text += fmt::format("{}{}", text.empty() ? "" : ",", entry.substr(entry.starts_with("*.") ? 1 : 0));
+  }
+  return text;
+}
+
 }  // namespace
 
 Result<HttpProxy> parse_proxy_url(std::string_view url) {
@@ -85,21 +106,17 @@ Result<HttpProxy> parse_proxy_url(std::string_view url) {
 bool is_host_in_no_proxy_list(std::string_view list, std::string_view host) {
   const Result<IpAddress> address = parse_ip_address(host);
   const std::string domain = normalize_domain(host);
-  while (!list.empty()) {
-    const std::string_view entry = list.substr(0, list.find_first_of(", \t"));
-    list.remove_prefix(std::min(list.size(), entry.size() + 1));
-    if (entry.empty()) continue;
-    if (entry == "*" ||
-        (address ? is_address_in_range(*address, entry) : domain.ends_with(normalize_domain(entry))))
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(split_no_proxy_list(list), [&](std::string_view entry) {
+    return entry == "*" ||
+           (address ? is_address_in_range(*address, entry) : domain.ends_with(normalize_domain(entry)));
+  });
 }
 
 Result<ProxySettings> load_proxy_settings(std::string_view option) {
   option = trim_text(option);
   if (to_lowercase(option) == kNoProxyOption) return ProxySettings{.is_from_option = true};
   ProxySettings settings{.no_proxy_list = read_first_variable({"no_proxy", "NO_PROXY"}).second};
+  settings.curl_no_proxy_list = format_curl_no_proxy_list(settings.no_proxy_list);
   if (!option.empty()) {
     const Result<HttpProxy> proxy = parse_proxy_url(option);
     if (!proxy)

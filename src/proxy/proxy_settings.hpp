@@ -27,7 +27,8 @@ bool is_host_in_no_proxy_list(std::string_view list, std::string_view host);
 struct ProxySettings {
   std::optional<HttpProxy> proxy;
   std::string no_proxy_list;
-  std::string error_message;  ///< Why an environment variable is ignored.
+  std::string curl_no_proxy_list;  ///< Only the entries of the variable, in the syntax of libcurl.
+  std::string error_message;       ///< Why an environment variable is ignored.
   bool is_from_option = false;
 
   /// `host` is a DNS name or an IP address without brackets.

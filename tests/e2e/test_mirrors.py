@@ -2,6 +2,7 @@
 import hashlib
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -11,12 +12,41 @@ import pytest
 from harness import DIFF_COMMAND, Content, Keys, run_command, run_rankcast, wait_until
 from harness.mirror import Mirror
 from harness.ports import find_free_address
+from harness.processes import BUILD_DIRECTORY, SOURCE_DIRECTORY, has_sanitizer
 from harness.restriction import Console, Restriction
 from harness.studio import Studio
 from test_overflow import FULL_PORT_ARGUMENTS
 
 GENERATION_BYTES = 1 << 18
 OBJECT_BYTES = 64 * GENERATION_BYTES
+
+# Like the destructor of a global, its exit handler runs after those that its first fetch has registered.
+LAUNCHER_SOURCE = r"""
+#include <rankcast/rankcast.h>
+#include <stdlib.h>
+
+static char** arguments; /* The name, the mirror and the public key. */
+
+static void fetch_name(void) {
+  const char* paths[] = {arguments[2], NULL};
+  const char* key_paths[] = {arguments[3], NULL};
+  rankcast_options options = RANKCAST_OPTIONS_INITIALIZER;
+  options.name = arguments[1];
+  options.paths = paths;
+  options.trusted_key_files = key_paths;
+  options.mode = RANKCAST_MODE_MEMORY;
+  rankcast_fetch* fetch = NULL;
+  if (rankcast_start_fetch(&options, &fetch) != RANKCAST_OK) _Exit(2);
+  if (rankcast_wait_for_fetch(fetch, -1) != RANKCAST_OK) _Exit(3);
+  rankcast_destroy_fetch(fetch);
+}
+
+int main(int argc, char** argv) {
+  arguments = argv;
+  atexit(fetch_name);
+  fetch_name();
+}
+"""
 
 
 def copy_mirror(mirror, directives=""):
@@ -91,6 +121,27 @@ def test_sync_changes_only_what_differs(network, mirror):
     mirror.run_sync()
     assert mirror.list_files() == [mirror.directory / "rankcast-mirror"]
     wait_for_problem(network, content.name, mirror, "the mirror has no record of")
+
+
+def test_version_that_cannot_be_copied_does_not_stop_the_records_of_its_base(network, mirror):
+    studio = Studio(network)
+    first, = studio.publish_edited_versions(1)
+    studio.change_name("channel", "set", "/game/stable", first.name)
+    mirror.run_sync()
+    record = get_record_path(mirror, "/game/stable").read_bytes()
+    second = Content("/game/1", shutil.copytree(first.path, network.make_path("tree")))
+    data = bytearray((first.path / "data").read_bytes())
+    data[::600] = os.urandom(10_000)
+    (second.path / "data").write_bytes(data)
+    network.start_publish(second, "--base", first.name).wait_for_exit()
+    hotfix = network.publish_content(100, "/game/hotfix")
+    # The records and the hotfix fit, but neither the second version nor its rollback delta does.
+    mirror.run_sync("--lifetime", 1_000_000, expected_code=6, command_prefix=["prlimit", "--fsize=4000"])
+    assert get_record_path(mirror, "/game/stable").read_bytes() != record
+    assert not get_record_path(mirror, second.name).exists()
+    assert not list(mirror.directory.rglob("*.new"))
+    install_from_mirror(studio, mirror, first, "/game/stable")
+    network.fetch_content(hotfix, [mirror])
 
 
 def test_unpublished_base_keeps_only_what_its_successor_needs(network, mirror):
@@ -251,7 +302,8 @@ def test_fetch_moves_from_a_failed_router_to_the_mirror_and_back(network, mirror
     os.truncate(last_object, 5_000_000)
     router.kill()
     fetch = network.start_fetch(content, [router, mirror])
-    wait_until(lambda: "truncated" in fetch.read_stderr(), "the mirror to fail")
+    wait_until(lambda: re.search(r"5\.0 MB of 6\.0 MB.*truncated", fetch.read_stderr()),
+               "the mirror to fail after its last whole generation")
     router.restart()
     assert fetch.wait_for_success()["mirror_bytes"] == 5_000_000 // GENERATION_BYTES * GENERATION_BYTES
 
@@ -268,8 +320,8 @@ def test_console_that_would_wait_too_long_uses_the_mirror(network, mirror):
 
 def test_router_counts_the_bytes_from_a_mirror(network, mirror):
     network.start_origins()
-    router = network.start_router()
     content = network.publish_content(20_000_000)
+    router = network.start_router()  # It is ready only with the name in its catalog.
     mirror.run_sync()
     wait_until(router.is_ready, "the router to be ready")
     for origin in network.origins:
@@ -286,7 +338,12 @@ def test_budget_and_unknown_certificate_stop_a_mirror(network, mirror, monkeypat
     content = network.publish_content(3_000_000)
     mirror.run_sync()
     wait_for_problem(network, content.name, f"{mirror.address},budget=1MB", "budget is exhausted")
-    assert 500_000 < sum(int(line.split()[9]) for line in mirror.log_path.read_text().splitlines()) < 1e6
+
+    def count_sent_bytes():
+        return sum(int(line.split()[9]) for line in mirror.log_path.read_text().split("\n")[:-1])
+
+    wait_until(lambda: count_sent_bytes() > 500_000, "nginx to log its responses")
+    assert count_sent_bytes() < 1e6
     monkeypatch.delenv("SSL_CERT_FILE")
     wait_for_problem(network, content.name, mirror, "certificate")
 
@@ -296,14 +353,31 @@ def test_proxy_variables_apply(network, mirror, monkeypatch):
     content = network.publish_content(1000)
     mirror.run_sync()
     proxy_address = find_free_address()
-    monkeypatch.setenv("https_proxy", f"http://{proxy_address}")
+    monkeypatch.setenv("https_proxy", f"http://{proxy_address}\r")
     wait_for_problem(network, content.name, mirror, f"port {proxy_address.partition(':')[2]}")
     monkeypatch.setenv("no_proxy", "127.0.0.1")
     network.fetch_content(content, [mirror])
+    monkeypatch.setenv("no_proxy", "other.test, *\r")
+    network.fetch_content(content, [mirror])
+
+
+def test_mirror_works_while_the_launcher_exits(network, mirror):
+    if has_sanitizer():
+        pytest.skip("the launcher is compiled without the sanitizer")
+    network.start_origins()
+    content = network.publish_content(1000)
+    mirror.run_sync()
+    launcher, library_directory = network.make_path("launcher"), BUILD_DIRECTORY / "lib"
+    run_command("cc", "-xc", "-", "-o", launcher, f"-I{SOURCE_DIRECTORY}/include", f"-L{library_directory}",
+                f"-Wl,-rpath,{library_directory}", "-lrankcast", input=LAUNCHER_SOURCE)
+    run_command(launcher, content.name, mirror.address, network.keys.public_key)
 
 
 def test_sync_refuses_foreign_directories_and_keys(network, mirror):
     network.start_origins()
+    assert "DIRECTORY is empty" in run_rankcast(
+        "mirror", "", "--origin", network.origins[0].address, "--network-key", network.keys.network_key,
+        "--trust", network.keys.public_key, expected_code=2).stderr
     (mirror.directory / "content").mkdir(parents=True)
     (mirror.directory / "content/index.html").touch()
     assert "is not a mirror" in mirror.run_sync(expected_code=2)["error"]

@@ -58,6 +58,14 @@ TEST(ProxySettingsTest, OptionPrecedesTheVariables) {
   EXPECT_EQ(get_address("none"), "");
 }
 
+TEST(ProxySettingsTest, ConvertsTheNoProxyListForLibcurl) {
+  for (const auto& [list, expected_list] :
+       {std::pair(" *.corp a.test,,10.0.0.0/8\r", ".corp,a.test,10.0.0.0/8"), {"a.test, *", "*"}, {"", ""}}) {
+    set_proxy_variables({{"https_proxy", "proxy.test:1"}, {"no_proxy", list}});
+    EXPECT_EQ(load_proxy_settings("").value().curl_no_proxy_list, expected_list);
+  }
+}
+
 TEST(ProxySettingsTest, OnlyTheOptionAppliesToLoopbackAddresses) {
   set_proxy_variables({{"https_proxy", "a.test:1"}});
   for (const char* host : {"localhost", "127.0.0.2", "::1"}) {

@@ -3,7 +3,7 @@ import json
 
 from .network import repeat_option
 from .ports import find_free_address
-from .processes import run_command, run_rankcast, wait_until
+from .processes import RANKCAST, run_command, wait_until
 
 
 def create_certificate(directory):
@@ -46,12 +46,13 @@ class Mirror:
         self.address = f"https://{listen}/games"
         return self
 
-    def run_sync(self, *arguments, expected_code=0):
+    def run_sync(self, *arguments, expected_code=0, command_prefix=()):
         """Returns the JSON report."""
         keys = self.network.keys
-        return json.loads(run_rankcast(
-            "mirror", self.directory, *arguments, *repeat_option("--origin", self.network.origins), "--trust",
-            keys.public_key, "--network-key", keys.network_key, "--json", expected_code=expected_code).stdout)
+        return json.loads(run_command(
+            *command_prefix, RANKCAST, "mirror", self.directory, *arguments,
+            *repeat_option("--origin", self.network.origins), "--trust", keys.public_key, "--network-key",
+            keys.network_key, "--json", expected_code=expected_code).stdout)
 
     def list_files(self):
         return sorted(path for path in self.directory.rglob("*") if path.is_file())
