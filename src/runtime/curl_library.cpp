@@ -10,8 +10,10 @@ namespace {
 /// libcurl can have its own copy of OpenSSL. The exit handler of that copy would run before the destructors
 /// of the application's globals, which can still own a running fetch.
 void disable_curl_openssl_exit_handler() {
-  if (const Result<void*> address = get_platform().load_curl_function("OPENSSL_init_crypto"))
-    reinterpret_cast<decltype(&OPENSSL_init_crypto)> (*address)(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  const Result<void*> address = get_platform().load_curl_function("OPENSSL_init_crypto");
+  if (!address) return;
+  const auto initialize_openssl = reinterpret_cast<decltype(&OPENSSL_init_crypto)>(*address);
+  initialize_openssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 Result<CurlLibrary> load_curl_functions() {
