@@ -15,7 +15,9 @@ std::string describe_change(const NameRecord& record) {
   if (manifest == nullptr) return "unpublish " + to_string(record.get_reference());
   const std::string reference = to_string(record.get_reference());
   if (!manifest->embargo) return "publish " + reference;
-  if (!manifest->is_embargoed()) return "release " + reference;
+  // A publisher commits an immediate release without the key, which an origin then adds.
+  if (!manifest->is_embargoed() || manifest->embargo->release_time == kImmediateRelease)
+    return "release " + reference;
   return fmt::format("publish {} {}", reference, describe_embargo(*manifest->embargo));
 }
 

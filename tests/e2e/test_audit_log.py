@@ -29,6 +29,7 @@ def test_origins_log_the_identity_and_the_key_of_each_change(network):
         wait_until(lambda: "unpublish /game/1" in list_changes(origin, r"key \w{64}"), "the unpublish")
         changes = list_changes(origin, r"identity build-7 at 127\.0\.0\.1:\d+")
         assert "publish /game/1 under embargo" in changes and "unpublish /game/1" not in changes
+    assert any("release /game/1" in list_changes(origin, r"identity build-7 at \S+") for origin in origins)
     assert any("channel-set /game/stable to /game/1 at its release"
                in list_changes(origin, r"identity build-7 at \S+") for origin in origins)
 
