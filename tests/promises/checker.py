@@ -242,7 +242,8 @@ class Checker:
         yield from (f"{origin} does not catch up" for origin in self._history.lagging_origins)
         for snapshot in self._history.store_snapshots:
             for publish in self._history.find_operations("publish"):
-                if (publish.exit_code == 0 and publish.end_s < snapshot.time_s
+                # A directory has no SHA-256 of its source.
+                if (publish.exit_code == 0 and publish.sha256 and publish.end_s < snapshot.time_s
                         and publish.sha256 not in snapshot.sha256s
                         and not self._history.find_operations("unpublish", publish.name)):
                     yield f"{snapshot.origin} has no intact copy of {publish.name} after recovery"

@@ -1,6 +1,7 @@
 """The components profile: consoles update and uninstall components that have files in common."""
 import random
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -37,6 +38,49 @@ class ComponentStudio(Studio):
         self.public_names.append(name)
 
 
+def create_output(output_path: Path) -> None:
+    """Creates the directory with the player's save, which survives a power loss."""
+    (output_path / SAVE_PATH).parent.mkdir(parents=True, exist_ok=True)
+    (output_path / SAVE_PATH).write_text("save")
+    subprocess.run(["sync", output_path / SAVE_PATH, *(output_path / SAVE_PATH).parents[:4]], check=True)
+
+
+def choose_operation(names: list[str], edges: list[str],
+                     generator: random.Random) -> tuple[Operation, Interruption | None]:
+    is_fetch = generator.random() < 0.7
+    interruption = choose_interruption(generator)
+    if interruption and not is_fetch:
+        interruption.delay_s = generator.uniform(0, 0.05)
+    targets = generator.sample(edges, generator.randint(1, len(edges))) if is_fetch else []
+    return Operation("fetch" if is_fetch else "uninstall", generator.choice(names), targets,
+                     timeout_s=generator.choice([1, 5])), interruption
+
+
+def run_operation(deployment: Deployment, operation: Operation,
+                  interruption: Interruption | None) -> list[Operation]:
+    """Runs a fetch or an uninstall on `operation.output`, and returns the operations to record."""
+    if operation.kind == "fetch":
+        operation.command = [*build_client_command(deployment, operation), f"--output={operation.output}"]
+    else:
+        operation.command = [deployment.program, "uninstall", operation.output,
+                             f"starfall/{get_component(operation.name)}"]
+    run_command(operation, interruption)
+    return finish_operation(deployment, operation)
+
+
+def finish_operation(deployment: Deployment, operation: Operation) -> list[Operation]:
+    """Runs `recover` after a failure, and reads the output. Returns the operations to record."""
+    operations = [operation]
+    if operation.exit_code != 0:
+        operations.append(Operation("recover", "", [],
+                                    command=[deployment.program, "recover", operation.output]))
+        run_command(operations[-1], None)
+    operation.files = {path: entry for path, entry in describe_tree(Path(operation.output)).items()
+                       if not path.startswith(".rankcast-overridden/")}
+    operation.lost_paths = [] if operation.files.pop(SAVE_PATH, None) else [SAVE_PATH]
+    return operations
+
+
 class ComponentWorkload(Workload):
     def __init__(self, deployment: Deployment) -> None:
         super().__init__(deployment)
@@ -58,9 +102,10 @@ class ComponentWorkload(Workload):
 
     def _update_outputs(self, phase: str) -> None:
         for output_path in self._output_paths:
-            self._run_operation(Operation("fetch", self._random.choice(self._studio.public_names),
-                                          [self._random.choice(self._deployment.edges)], phase, timeout_s=30,
-                                          expected_exit_code=0), output_path, None)
+            fetch = Operation("fetch", self._random.choice(self._studio.public_names),
+                              [self._random.choice(self._deployment.edges)], phase, timeout_s=30,
+                              expected_exit_code=0, output=str(output_path))
+            self._history.operations.extend(run_operation(self._deployment, fetch, None))
 
     def _run_publisher(self, generator: random.Random) -> None:
         """Only the first thread publishes, because each version needs its predecessor."""
@@ -70,35 +115,10 @@ class ComponentWorkload(Workload):
 
     def _run_client(self, generator: random.Random) -> None:
         output_path = Path(tempfile.mkdtemp(prefix="console", dir=self._deployment.directory)) / "game"
-        (output_path / SAVE_PATH).parent.mkdir(parents=True)
-        (output_path / SAVE_PATH).write_text("save")
+        create_output(output_path)
         self._output_paths.append(output_path)
         while not self._stop_event.wait(generator.uniform(0, 0.1)):
-            is_fetch = generator.random() < 0.7
-            edges = generator.sample(self._deployment.edges, generator.randint(1, 3)) if is_fetch else []
-            interruption = choose_interruption(generator)
-            if interruption and not is_fetch:
-                interruption.delay_s = generator.uniform(0, 0.05)
-            self._run_operation(Operation("fetch" if is_fetch else "uninstall",
-                                          generator.choice(self._studio.public_names), edges,
-                                          timeout_s=generator.choice([1, 5])), output_path, interruption)
-
-    def _run_operation(self, operation: Operation, output_path: Path,
-                       interruption: Interruption | None) -> None:
-        program = self._deployment.program
-        operation.output = str(output_path)
-        if operation.kind == "fetch":
-            operation.command = [*build_client_command(self._deployment, operation),
-                                 f"--output={output_path}"]
-        else:
-            operation.command = [program, "uninstall", operation.output,
-                                 f"starfall/{get_component(operation.name)}"]
-        run_command(operation, interruption)
-        if operation.exit_code != 0:
-            recovery = Operation("recover", "", [], command=[program, "recover", operation.output])
-            run_command(recovery, None)
-            self._history.operations.append(recovery)
-        operation.files = {path: entry for path, entry in describe_tree(output_path).items()
-                           if not path.startswith(".rankcast-overridden/")}
-        operation.lost_paths = [] if operation.files.pop(SAVE_PATH, None) else [SAVE_PATH]
-        self._history.operations.append(operation)
+            operation, interruption = choose_operation(self._studio.public_names, self._deployment.edges,
+                                                       generator)
+            operation.output = str(output_path)
+            self._history.operations.extend(run_operation(self._deployment, operation, interruption))

@@ -47,7 +47,7 @@ class Studio:
             change = Operation(kind, name, deployment.origins, timeout_s=8, release_s=release_s)
             change.command = [
                 deployment.program, *kind.split(), *arguments,
-                *(f"--origin={deployment.links[f'publisher-{origin}'].address}" for origin in change.targets),
+                *(f"--origin={deployment.get_link_address('publisher', node)}" for node in change.targets),
                 f"--key={deployment.directory}/keys/publisher.key",
                 f"--network-key={deployment.directory}/keys/network.key"]
             if kind == "publish":

@@ -8,12 +8,17 @@ from pathlib import Path
 
 from ..report import print_report
 from .checker import check_machine_history
+from .component_workload import ComponentClient, ComponentPublisher
 from .daemons import run_daemon
 from .deployment import MachineDeployment, Settings
 from .merge import merge_records
 from .probes import Prober
 from .records import Recorder, read_records
-from .workload import ClientWorkload, PublisherWorkload
+from .workload import ClientWorkload, MachineWorkload, PublisherWorkload
+
+WORKLOADS: dict[str, tuple[type[MachineWorkload], type[MachineWorkload]]] = {
+    "names": (PublisherWorkload, ClientWorkload), "crowd": (PublisherWorkload, ClientWorkload),
+    "components": (ComponentPublisher, ComponentClient)}
 
 
 def parse_host(text: str) -> tuple[str, str]:
@@ -31,8 +36,9 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--start-time", type=float, required=True, help="of the load, in Unix seconds")
     run.add_argument("--duration", type=float, default=240, help="seconds of load, in which all faults end")
     run.add_argument("--seed", type=int, default=1, help="for the contents and the workload")
-    run.add_argument("--profile", choices=["names", "crowd"], default="names",
-                     help="names: new and contended names; crowd: consoles that wait at full ports")
+    run.add_argument("--profile", choices=list(WORKLOADS), default="names",
+                     help="names: new and contended names; crowd: consoles that wait at full ports; "
+                     "components: updates of directories")
     run.add_argument("--keys", type=Path, required=True, help="a directory from `rankcast keygen`")
     run.add_argument("--data-directory", type=Path, required=True, help="for the store, cache or outputs")
     run.add_argument("--record-directory", type=Path, required=True,
@@ -59,12 +65,12 @@ def run_node(arguments: argparse.Namespace) -> None:
         prober = Prober(deployment, recorder)
         if arguments.node in deployment.origins + deployment.routers:
             run_daemon(deployment, recorder, prober)
-        elif arguments.node == "publisher":
-            prober.start()
-            PublisherWorkload(deployment, recorder).run_phases()
         else:
             prober.start()
-            ClientWorkload(deployment, recorder).run_phases()
+            publisher_type, client_type = WORKLOADS[settings.profile]
+            workload_type = publisher_type if arguments.node == "publisher" else client_type
+            workload_type(deployment, recorder).run_phases()
+            settings.sleep_until(settings.get_shutdown_time())
     recorder.write_row("finished", {})
 
 

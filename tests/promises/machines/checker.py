@@ -2,6 +2,7 @@
 from collections.abc import Iterator
 
 from ..checker import Checker, Violation
+from ..component_checker import ComponentChecker
 from ..crowd_checker import CrowdChecker
 from ..history import Operation
 from ..reachability import find_damaged_nodes
@@ -37,7 +38,8 @@ def check_durable_outputs(history: MachineHistory) -> Iterator[str]:
 
 
 def check_machine_history(history: MachineHistory, stall_limit_s: float) -> tuple[Checker, list[Violation]]:
-    checker = (CrowdChecker if history.port_bits_per_s else Checker)(history, stall_limit_s)
+    checker_type = {"crowd": CrowdChecker, "components": ComponentChecker}.get(history.profile, Checker)
+    checker = checker_type(history, stall_limit_s)
     return checker, [*checker.find_violations(),
                      *(Violation("durable_copies", text) for text in check_durable_copies(history)),
                      *(Violation("durable_outputs", text) for text in check_durable_outputs(history))]

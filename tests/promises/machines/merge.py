@@ -92,7 +92,8 @@ def read_settings(records: list[Record]) -> Settings:
 def merge_records(records: list[Record]) -> MachineHistory:
     """Raises ValueError unless `records` are one complete run. Those of replaced machines may be missing."""
     settings = read_settings(records)
-    history = MachineHistory(settings.seed, ["-".join(link) for link in settings.list_links()])
+    history = MachineHistory(settings.seed, ["-".join(link) for link in settings.list_links()],
+                             profile=settings.profile)
     if settings.profile == "crowd":
         history.port_bits_per_s, history.link_bits_per_s = PORT_BITS_PER_S, LINK_BITS_PER_S
     contacts: list[Contact] = []

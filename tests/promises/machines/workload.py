@@ -1,4 +1,5 @@
 """The roles of the publisher's and the clients' machines. Names and contents follow from seed and time."""
+import abc
 import dataclasses
 import itertools
 import random
@@ -23,7 +24,7 @@ WRITER_COUNT = 2
 READER_COUNT = 4
 
 
-class MachineWorkload:
+class MachineWorkload(abc.ABC):
     def __init__(self, deployment: MachineDeployment, recorder: Recorder) -> None:
         self._deployment = deployment
         self._settings = deployment.settings
@@ -32,6 +33,10 @@ class MachineWorkload:
         name_count = int(self._settings.duration_s / PUBLISH_INTERVAL_S)
         self._names = [f"/sequence/name{index}"
                        for index in range(len(PATCH_SIZES_BYTES) if self._is_crowd else name_count)]
+
+    @abc.abstractmethod
+    def run_phases(self) -> None:
+        """Returns after the machine's last operation."""
 
     def _has_load(self) -> bool:
         return self._settings.get_elapsed_time() < self._settings.duration_s
@@ -58,6 +63,21 @@ class MachineWorkload:
         self._recorder.write_row("operation", dataclasses.asdict(operation) | {"command": []})
         return operation
 
+    def _list_aborted_operations(self) -> list[Operation]:
+        """Returns the operations on outputs that the last crash of this machine has ended."""
+        started: dict[str, Operation] = {}
+        for record in read_records(self._recorder.directory):
+            for kind, row in record.rows:
+                if kind == "operation_start":
+                    started[row["output"]] = Operation(**row)
+                elif kind == "operation":
+                    started.pop(row["output"], None)
+        for operation in started.values():
+            operation.exit_code, operation.interruption = -signal.SIGKILL, "SIGKILL"
+            operation.start_s = min(operation.start_s, time.monotonic())  # A reboot resets the clock.
+            operation.end_s = operation.resume_s = time.monotonic()
+        return list(started.values())
+
 
 class PublisherWorkload(MachineWorkload):
     """Its machine can be paused or cut off, but not restarted, because it has the reference clock."""
@@ -65,7 +85,6 @@ class PublisherWorkload(MachineWorkload):
     def run_phases(self) -> None:
         writers = [partial(self._run_writer, index) for index in range(0 if self._is_crowd else WRITER_COUNT)]
         self._run_tasks([*writers, *(partial(self._publish_name, name) for name in self._names)])
-        self._settings.sleep_until(self._settings.get_shutdown_time())
 
     def _run_change(self, kind: str, name: str, source_path: Path | None, generator: random.Random) -> int:
         origins = self._deployment.origins
@@ -99,7 +118,9 @@ class ClientWorkload(MachineWorkload):
     """Each console keeps its outputs, so the next fetch shows whether one has survived a power loss."""
 
     def run_phases(self) -> None:
-        self._record_aborted_fetches()
+        for fetch in self._list_aborted_operations():
+            fetch.sha256 = hash_file(Path(fetch.output))
+            self._record_operation(fetch)
         client_count = len(self._settings.list_nodes("client"))
         console_count = CONSOLE_COUNT // client_count if self._is_crowd else READER_COUNT
         self._run_tasks(partial(self._run_console, index) for index in range(console_count))
@@ -108,23 +129,6 @@ class ClientWorkload(MachineWorkload):
         names = names[self._settings.list_nodes("client").index(self._deployment.node)::client_count]
         self._run_tasks(partial(self._run_final_fetches, index, names[index::READER_COUNT])
                         for index in range(READER_COUNT))
-        self._settings.sleep_until(self._settings.get_shutdown_time())
-
-    def _record_aborted_fetches(self) -> None:
-        """Completes the fetches that the last crash has ended, with the outputs that it has left."""
-        started: dict[str, Operation] = {}
-        for record in read_records(self._recorder.directory):
-            for kind, row in record.rows:
-                if kind == "fetch_start":
-                    started[row["output"]] = Operation(**row)
-                elif kind == "operation":
-                    started.pop(row["output"], None)
-        for fetch in started.values():
-            fetch.exit_code, fetch.interruption = -signal.SIGKILL, "SIGKILL"
-            fetch.start_s = min(fetch.start_s, time.monotonic())  # A reboot resets the clock.
-            fetch.end_s = fetch.resume_s = time.monotonic()
-            fetch.sha256 = hash_file(Path(fetch.output))
-            self._record_operation(fetch)
 
     def _fetch_name(self, fetch: Operation, output_name: str, generator: random.Random | None) -> int:
         """Without `generator`, the fetch is not interrupted."""
@@ -139,7 +143,7 @@ class ClientWorkload(MachineWorkload):
             interruption.delay_s = generator.uniform(1, 8)
         rate_limit = generator.choice(["", "", "10Mbit/s"]) if generator else ""
         fetch.start_s, fetch.previous_sha256 = time.monotonic(), hash_file(output_path)
-        self._recorder.write_row("fetch_start", dataclasses.asdict(fetch))
+        self._recorder.write_row("operation_start", dataclasses.asdict(fetch))
         run_fetch(self._deployment, fetch, output_path, source_path, interruption,
                   f"{LINK_BITS_PER_S}bit/s" if self._is_crowd else rate_limit)
         return self._record_operation(fetch).exit_code
