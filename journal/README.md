@@ -157,6 +157,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The next target, simulated](next-target.md)
 - [The release on separate machines](cluster-runs.md)
 - [Complete measurements up to release `3e2d03f`](measurement-sweeps.md)
+- [The manual's measurements at `787e7854`](earlier-measurements.md)
 - [Measuring routers that serve everything at once](mixed-routers.md)
 - [Measuring contention on real processes](contention-benchmark.md)
 - [Comparison with TCP downloaders](peer-benchmark.md)

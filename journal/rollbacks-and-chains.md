@@ -1,7 +1,7 @@
 # Rollbacks, skipped versions and fixed builds
 
 **Problem.** Only the update from a `--base` had a delta. A rollback of 0 A.D. downloaded 1,396 MB although its update was 133, and a console
-that had skipped a version of Wesnoth downloaded 55 MB where xdelta3 needs 17. [performance.md](../docs/performance.md#release-night) has the present sizes.
+that had skipped a version of Wesnoth downloaded 55 MB where xdelta3 needs 17. [performance.md](earlier-measurements.md#release-night) has the present sizes.
 
 ## Rollbacks
 
