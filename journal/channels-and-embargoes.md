@@ -63,3 +63,21 @@ cannot know that: routers answer from their catalogs. The command therefore refu
 We killed an origin at each of 33 file operations of an unpublish and 33 of a publish under embargo, and searched its store for the key's bytes. It kept the key if it
 was killed between its vote and the commit, and returned after the unpublish: the tombstone removed only uploads that no vote reserved, and the vote went only once that
 tombstone was durable. A vote whose slot the new record closes now reserves nothing. Any record now removes the name's other uploads, because a reused name hides the tombstone.
+
+## Rules for rare cases
+
+If the saved record is damaged, its file name still has the version: a fetch replaces it
+with that version or a later one, and exits 3 at an older one.
+
+The publisher derives the key from its private key, the name, the files, the bases, the options and the time of the name's last unpublish. A name that is published again after its unpublish gets a new one, even for the same files. A `publish`
+that has started before that unpublish exits 3.
+
+Before the release, nothing shows which data of a base the version drops, because it lists either all of that data or none.
+That base is the first which is public, or to which the version only adds paths. The version lists none, and uploads all of its files,
+if it deletes a path of that base or of a preceding one, or replaces more than 10% of the stored data.
+
+Under embargo, the check uses the total
+size of the files that each delta changes, or of all files. Anyone who can preload can read those totals, which are rounded up by at most an eighth. They omit files that only a hotfix or the player
+has changed. An installation that fits only without the preload erases it, and downloads the data again, unless the preload is still downloading. If a full disk cannot even hold the channel's record, up to 8 MiB of the preload make room for it.
+
+A router with an earlier record of a preloaded or staged name is unavailable to a command that would replace that data, unless the origins confirm that record.

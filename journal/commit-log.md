@@ -59,3 +59,29 @@ Seconds for 50 MB in 5,000 files of 20 kB:
 That ext4 volume discards blocks synchronously, so freeing the old files took 1.3 to 9.6 s in both releases, and threads hide it. On tmpfs they gain
 nothing. What remains there is 0.3 s of serial work: a second rename and seven `stat` calls per file, and the read-back. Fewer checks would
 reach 5%, but each one detects another program's write.
+
+## The probes and checks in detail
+
+| The plan needs | Proof |
+|---|---|
+| A rename into a directory | A probe file moves there and back. On ext4, XFS, Btrfs, F2FS, tmpfs and overlayfs, a subdirectory with the root's attributes needs none |
+| A link | A probe link |
+| A name that is long, not ASCII, or invalid on Windows | A probe file with that name |
+| An executable bit | A probe file whose mode changes twice. If that has no effect, the bit is ignored on that volume |
+| Space | The free space of each volume, in its clusters. The log, its copy, the record and `partial-HASH` count if they have 64 KiB in total. Files of 16 MiB or more are allocated |
+
+After the last write of a staged file, the fetch moves its modification time back by 4 s, so that any later write changes it. At the next sync, one per second, it records
+the times, drops the file from the page cache, and reads it back. It compares each piece with the CRC-32C of the bytes that matched the signed hash. A resumed fetch reads a complete file once, in the same way.
+One thread starts all reads and writeback, with the files in their order on the disk, and up to 8 threads hash. On FUSE, several threads read at once, which makes a hard disk seek.
+
+A check hashes a file again if its size or times have changed, or if they were in the current tick of the file system's clock at the previous check.
+Any failure before the last phase rolls back. A rollback that lacks space deletes the new version's files. A recovery hashes every changed
+file, completes the commit if it can, and otherwise rolls back. A first installation is built in `root/`, ends with one rename, and is then checked
+once more. If another program has created the output directory by the time of the commit, the files move into that instead.
+
+On NFS and FUSE, which cannot rename without replacing, a hard link replaces the rename. Entries are identified by name and content, never by inode. On a file system that ignores case, a kept
+file that can be another spelling of an obsolete one is copied.
+
+Version 1 has `installed` instead of `products`, and no log. Its `index` serves as the record, and its interrupted commits need a fetch. That displaces the files which only `installed` lists, unless the new version has retired their bytes.
+A link counts as one of that commit, and is displaced, if it leads to a path of `installed`, or if that list or its target shows that it cannot be a moved directory.
+After an interrupted commit of version 1, a published link out of the output stays in place of an empty directory if its target has changed since. Nothing is written through it.

@@ -101,3 +101,11 @@ Real processes on two shared cores, over loopback; 20,000 small files and one of
 - Two commands cannot preload into one output at once, so only one can wait with `--preload --wait`.
 - Paths that differ only in case, and links, are displaced instead of overridden.
 - `--estimate` and `--preload` omit the copies into and out of the store; the fetch counts them before its download.
+
+## Rules for rare cases
+
+Just before the commit, the plan is fitted to the other components, which can have changed since it was staged. An overridden file moves to
+`OUTPUT/.rankcast-overridden/HASH`, and a file that returns is copied from there to a staged file. The log then has both the entries to commit and the index to record.
+
+If the supplier's file is missing, `verify` of an overridden component reports that, and its `fetch` installs its own file until the supplier is fetched.
+If a backup is restored beside a later `OUTPUT.rankcast`, the components that were added since stay listed until they are uninstalled.

@@ -87,3 +87,18 @@ covers that data. The device read stays, because it also finds a lost or misdire
 The first version counted its 1 s of rejections from the last progress, not from the start of the withdrawal. After an outage, every new
 withdrawal therefore ended within 10 ms, before the routes had changed, and 9 of 200 simulated runs with one damaged origin never completed.
 A withdrawal now lasts at least 1.5 s.
+
+## The source of each repair
+
+| Damage | Source of the repair |
+|---|---|
+| Anything that is still intact in the page cache | The page cache |
+| Damaged, truncated or missing hash pages | The stored data or another holder, whichever is faster |
+| A hash page over the erased part of an unpublished base | Its second copy, or another holder |
+| A record | Its second copy. If both are damaged: memory, another origin or a neighboring router |
+| Data | Another holder. Two damaged holders repair in turn |
+| Data that only a name of an untrusted key has | Another holder, once the key is trusted again and a read or the scrub finds the damage. The repair of the other names ends without it |
+| A hash page and some of the 64 MiB of data under it | The page's intact hashes and the intact data, if they disagree in at most 15 generations or the page's damage is contiguous. Otherwise another holder |
+| The same page on every holder | The holders exchange their stored and recomputed hashes, and search their combinations within the same limits |
+
+An origin that lacks the content of an untrusted key copies it from a neighboring origin, if a majority rejects the key or fewer than two others hold it. It counts in the backlog until then, until the name is unpublished, or until all other origins are neighbors and have refused it.

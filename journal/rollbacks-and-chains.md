@@ -98,3 +98,21 @@ So the goal is missed on a loaded machine. The roofline prevents it only for wid
 status calls take 16%, opens 11%, hashing 14%, renames and unlinks 12%, and `std::filesystem::path` 7%. In ScummVM, whose delta is half of the version, hashing takes 25%, zstd 18% and
 page faults 12%. Keeping freed memory, with `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_`, saved 14% there and nothing measurable elsewhere; a library cannot set those for its
 launcher. Paths relative to a directory's descriptor remain untried, because they change the platform interface. On an idle machine, 5 runs gave 227 to 242 MB/s for widelands, 216 to 251 for ScummVM and 251 to 272 for FreeOrion.
+
+## The lifetime of a delta, and the fallback to frames
+
+Names of one single file share their deltas, which stay if any of them is published or was released.
+
+An unpublished version breaks the chains and rollbacks through it. The fetch notices that within 2 s, and uses another chain or frames. It does the same if no origin is reachable and its routers lack a delta.
+If that delta has begun to arrive, it first waits for half of its `--timeout`.
+
+A rollback also uses frames in these cases:
+
+- A single file has been modified, or is a plain file of less than 2 MiB or 1/32 of the output. A preload of a plain file is always the whole file.
+- A directory has lost `OUTPUT.rankcast`, and has been modified, is two versions ahead, or was published under embargo. A fetch of the installed
+  version downloads only its index, and restores that state.
+
+A version keeps its generations under *aliases*, named `NAME/.rankcast/CONTENT_ID/INDEX`, so its own name can have about 430 bytes. A rollback delta needs a base whose name has at most 428 bytes, and an indirect rollback 422; `publish` warns otherwise.
+`publish` commits them between its upload and its vote. If it is killed in that interval, the `unpublish` of its name or of its base removes them.
+`unpublish` removes aliases after it has withdrawn the name. If it loses the origins in between, it exits 0 with a warning; run it again.
+A publish fails if its base is unpublished before its vote.
