@@ -181,6 +181,7 @@ def test_crowd_checker_judges_a_waiting_console(expected_promise, changes, other
 
 
 OLD_FILES = {"game": "old", "dropped": "old"}
+PROBED_FILES = OLD_FILES | {".rankcast-staging-renamed-probe": "empty"}
 NEW_FILES = {"game": "new", f"secrets/{get_secret('/new')}": "new"}
 
 
@@ -199,6 +200,9 @@ def make_console_command(kind, start_s, **changes):
                                    "changed_paths": ["../game.rankcast/root/game"]}),
     ("whole_version", "recover", 30, {"files": OLD_FILES | {"game": "new"}}),
     ("whole_version", "fetch", 30, {"command": ["--stage"], "files": NEW_FILES}),
+    ("", "fetch", 30,
+     {"command": ["--stage"], "files": PROBED_FILES, "exit_code": -9, "interruption": "SIGKILL"}),
+    ("whole_version", "fetch", 30, {"command": ["--stage"], "files": PROBED_FILES}),
     ("user_files", "recover", 30, {"lost_paths": ["save"]}),
     ("verification", "verify", 30, {"report": {"name": "/new"}}),
     ("embargo", "fetch", 15, {"command": ["--preload"], "readable_names": ["/new"]}),

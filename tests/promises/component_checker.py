@@ -50,5 +50,6 @@ class ComponentChecker(ReleaseChecker):
         for name in sorted(self._list_versions(operation.files),
                            key=lambda name: (PRIORITIES[get_component(name)], name)):
             expected_files |= self._get_versions()[name]
-        if paths := {path for path, _ in expected_files.items() ^ operation.files.items()}:
+        differences = {path for path, _ in expected_files.items() ^ operation.files.items()}
+        if paths := differences - self._find_abandoned_probes(operation):
             yield f"{sorted(paths)} differ from the installed components"

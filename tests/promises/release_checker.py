@@ -11,6 +11,8 @@ from .trees import get_installed_path, get_secret
 
 STUDIO_KINDS = ["publish", "unpublish", "release", "channel set"]
 CONSOLE_KINDS = ["fetch", "verify", "list", "commit", "discard", "recover"]
+# A temporary entry of docs/updates.md. It is in the output only between two renames.
+RENAME_PROBE_NAME = ".rankcast-staging-renamed-probe"
 
 
 def can_install(operation: Operation) -> bool:
@@ -73,6 +75,16 @@ class ReleaseChecker(Checker):
             paths.update(other.changed_paths)
             if other.kind == "fetch" and can_install(other) and other.exit_code == 0:
                 break
+        return paths
+
+    def _find_abandoned_probes(self, operation: Operation) -> set[str]:
+        """Returns the probes that killed commands have left, and that no later fetch had to remove."""
+        paths: set[str] = set()
+        for other in [operation, *self._list_earlier_operations(operation)]:
+            if other.kind == "fetch" and can_install(other) and other.exit_code == 0:
+                break
+            if other.exit_code < 0:
+                paths.update(path for path in other.files if path.split("/")[-1] == RENAME_PROBE_NAME)
         return paths
 
     def _get_release_interval(self, name: str) -> tuple[float, float]:
@@ -157,6 +169,7 @@ class ReleaseChecker(Checker):
             return
         # A first installation that has detected a write after its rename fails, but stays in place.
         ignored_paths = set(map(get_installed_path, operation.changed_paths))
+        ignored_paths |= self._find_abandoned_probes(operation)
         if operation.kind == "recover" and earlier and can_install(earlier[0]):
             ignored_paths.update(map(get_installed_path, earlier.pop(0).changed_paths))
             if any(self._matches_version(operation, name, ignored_paths) for name in self._get_versions()):
