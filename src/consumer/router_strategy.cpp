@@ -107,6 +107,9 @@ HopList RouterStrategy::select_hops(TimePoint now, const GenerationFetch& fetch)
 
 NextHop* RouterStrategy::find_caching_hop(TimePoint now, const GenerationFetch& fetch) {
   if (fetch.has_sent_interest || context_->has_relayed_demand(fetch.key)) return nullptr;
+  // The owner fetches the generation too, so a second copy would enter the group.
+  if (const std::optional<HolderPath> holder = find_holder(fetch); holder && !holder->starts_at_owner)
+    return nullptr;
   for (const auto& [face_id, source] : fetch.content->sources) {
     NextHop* hop = source.cached.contains(fetch.key.index) ? hops_->find_or_add_hop(face_id) : nullptr;
     if (hop != nullptr && hop->is_up && hop->has_idle_link() && !hop->is_quarantined(now) &&

@@ -51,6 +51,16 @@ TEST_F(DetourTest, ThinUplinksOfPeersAddUp) {
   EXPECT_LE(count_group_copies(ring), 1.12);
 }
 
+TEST_F(DetourTest, MembersDoNotBypassTheOwnerForTheCacheOfAScarceParent) {
+  const auto ring = add_ring(4, {add_router({{add_origin(256), make_symmetric_link(40, 20ms)}}).host});
+  for (const TestRouter* router : ring) {
+    add_client({{router->host, kAccessLink}});
+    network.run_for(3s);
+  }
+  complete_fetches();
+  EXPECT_LE(count_group_copies(ring), 1.3);  // Bypassing the owners costs 2.2 copies.
+}
+
 TEST_F(DetourTest, UplinksOfTwoPeersAddUpForTheConsoleOfOne) {
   const Uplink parent{add_router({{add_origin(200)}}).host, make_symmetric_link(25, 20ms)};
   const TestRouter& peer = add_router({parent});
