@@ -61,9 +61,9 @@ def test_rollout_and_metrics_count_bytes_and_failures(network, routers):
 
 def test_prefetch_warms_all_routers_and_names_a_missing_one(network, routers):
     content = network.publish_content(1_000_000)
-    assert run_survey(network, "rollout", content.name)["total"]["cached_share"] == 0
+    assert wait_for_complete_rollout(network, content.name)["total"]["cached_share"] == 0
     assert run_survey(network, "prefetch", content.name, "--all")["warm_router_count"] == 3
-    assert run_survey(network, "rollout", content.name)["total"]["cached_share"] == 1
+    assert wait_for_complete_rollout(network, content.name)["total"]["cached_share"] == 1
 
     routers["edge-1"].terminate()
     report = run_survey(network, "prefetch", content.name, "--all", expected_code=3)

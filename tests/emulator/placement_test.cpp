@@ -33,6 +33,9 @@ clients_per_shared_link = 5)")
       EXPECT_EQ(placement.host_shard_indices[index],
                 shard_count >= 4 ? index / 3 : placement.host_shard_indices[index - (index % 3)]);
     }
+    if (shard_count == 4) {
+      EXPECT_EQ(placement.host_shard_indices[12], 3);
+    }
     for (size_t index = 13; index < scenario.hosts.size(); ++index) {
       const ScenarioLink& link = scenario.links[scenario.hosts[index].link_indices.front()];
       const size_t shard_index = placement.host_shard_indices[link.upstream_host_index];

@@ -7,7 +7,7 @@ Expected: the mirror has only the content of the base. With CONTROL=1, nothing i
 import os
 import time
 
-from harness import NETWORK_KEY_ARGUMENTS, TRUST_ARGUMENTS, report_result, require_success
+from harness import NETWORK_KEY_ARGUMENTS, TRUST_ARGUMENTS, report_result, require_success, require_trigger
 from operations import wait_until_ready
 from studio import IS_CONTROL, Studio, generate_bytes, get_name
 
@@ -23,6 +23,8 @@ while IS_CONTROL or not all(any(origin.store.glob("records/*.tombstone")) for or
 unpublish.process.kill()
 unpublish.wait_for_exit()
 arguments = ["mirror", f"--origin={studio.origins[0]}", *TRUST_ARGUMENTS, *NETWORK_KEY_ARGUMENTS]
-require_success(studio.network.start_command("mirror", [], arguments, timeout_s=60).wait_for_exit())
+mirror = studio.network.start_command("mirror", [], arguments, timeout_s=60).wait_for_exit()
+require_trigger(mirror.exit_code != 4, "the kill came after the unpublish of the delta")
+require_success(mirror)
 content_count = len(os.listdir("mirror/content"))
 report_result(content_count == 1, f"expected only the content of 1.0, got {content_count} contents")
