@@ -167,6 +167,24 @@ Such a run measures nothing, so the case now skips, as others do on a slow host.
 of the present code too: consoles that missed the previous version right after the prefetch evicted some of the new one. The manual protects that only until the job ends, so the test
 checks the first prefetch without consoles, and repeats it with them. It then passed 15 of 15 runs, 10 of them under ASan or TSan.
 
-The four weaker tests were then changed as the review proposed, and nobody has checked those changes. The expected failure now permits only 3 timeouts and no other violation.
+The four weaker tests were then changed as the review proposed. The second review, below, checked those changes.
 
-`small_fetch_exceeds_factor_two_in_burst_loss` became an expected failure after that review, and after it had failed in [3 of 24 runs](bugs/transfers/small-fetch-exceeds-factor-two-in-burst-loss.md). That is **weaker**: 2 to 4 slow fetches of 240 no longer fail CI. Nobody has checked this change.
+`small_fetch_exceeds_factor_two_in_burst_loss` became an expected failure after that review, and after it had failed in [3 of 24 runs](bugs/transfers/small-fetch-exceeds-factor-two-in-burst-loss.md). That is **weaker**: 2 to 4 slow fetches of 240 no longer fail CI.
+
+## Changes since `6910a610~1`
+
+A second model that wrote none of the changes read each removed or changed line of an existing test. It did not run the tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ordered_origin_answers_time_out_expedited_miss` | It is no longer an expected failure | Stricter: all 600 timings must pass |
+| `small_fetch_exceeds_factor_two_in_burst_loss` | More than 4 slow fetches fail its setup | Still **weaker** than before it became an expected failure, but bounded |
+| `test_run_has_router_limits_added_loss...`, the demo in `test_package.py` | The disk tier is back; the build precedes the demo | As the first review proposed |
+| `PlacementTest` | It runs 2, 4 and 6 shards again | Stricter for the shared links. **Weaker** in one line: it no longer checks that host 12, the origin, is on the last of 4 shards |
+| `TIMEOUT_S` of the end-to-end harness | 300 s instead of 120 s | **Weaker in time only.** A hang still fails, and no command's own `--timeout` has changed |
+| `test_audit_log.py`, `test_discovery.py`, `test_monitoring.py`, `test_rollout.py`, `test_mirrors.py`, `test_entitlements.py` | They wait for the log line, survey, catalog or disk write that they then read | The same expected values, and some more assertions. A survey may now be repeated until all nodes answer, which excuses a late answer, but not a wrong count |
+| `start_blocked_fetch` | An attempt counts only if the relay blocked before the token's expiry | As strict: it narrows the setup, and still fails after three attempts |
+| The flipped bit in `test_installation.py`, the start of the shards, `measure_remote_bps` | 10 instead of 40 Mbit/s; 20 instead of 10 s; the clock is read before the counter | The same assertions. The last can lower the measured rate by the duration of one request |
+| `check_whole_version` of the promise check | It accepts the rename probe that a killed command leaves, until a fetch succeeds | **Weaker by one file name**, which the manual documents. Two recorded histories test both sides |
+| The other changes of the promise check | Exceptions for mirrors, directories, reboots and listings of a prefix | As strict: no earlier profile reaches them |
+| `SimulatedMirror`, `RenewalTest`, `RecordingNode`, `LoopbackOrigin` | New parameters with the old values as defaults; an earlier creation of the logger | The same inputs and assertions |
