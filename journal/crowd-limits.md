@@ -34,3 +34,11 @@ We also ran an independent fixed-step model of one pooled port, with projected d
 The fair times differ by up to 1% because the independent model shares wire bytes, and the testbed goodput.
 
 The simulated 0.4.0 has an `ordered_mean_ratio` of 1.63, 1.65 and 3.76 on these three, and a p99 `pooled_stretch` of 1.01, 1.29 and 5.89.
+
+## The cost of exactness
+
+The fair time is exact while at most 32 fetches are connected through shared links. With more, events within 0.2% of the mean fetch duration are handled together.
+For 80,000 clients, that made fair times 0.16% longer at the median and 1.1% at most than a tenth of that tolerance did. The model then takes 15 to 100 s of one core.
+
+In the ordered schedule, a served client moves to another of its ports if that makes room for the next one, and TCP flows keep what they have in the pooled fair schedule.
+If the pooled fair times have the lower mean, they are also the ordered times.

@@ -85,3 +85,16 @@ The probable cause of the misses, which was not confirmed: a router without enou
 of an overloaded port as a wait, for the part of the link that stays idle. Beside a second crowd, seed 4 then had 4.9, 7.8 and 13.6 s with 2 above the limit, but the port fell to 86.6%, perhaps because eight TCP connections take
 the link from the router's flow. With `--service equal` the prototype never used the mirror, and the median delay was 367 s. The runs of a variant with one connection were starved of CPU and are
 invalid, so the prototype was not merged. It needs idle cores, and a signal of a full port that `--service equal` sends too.
+
+## The final comparison with aria2c
+
+`sudo bench/peers/run_script bench/peers/measure_https_mirror.py outage|room|crowd` runs real processes and nginx with TLS and BBR behind emulated links, here on 3 busy cores.
+The table has the rate of a whole fetch without routers, over that of aria2c with 16 connections: the range of 3 alternating runs, each with 25 s of the link's rate.
+
+| Link | File | Directory | Update |
+|---|---|---|---|
+| 100 Mbit/s, 40 ms | 0.97-1.03 | 0.98-1.02 | 0.96-0.99 |
+| 100 Mbit/s, 100 ms, 2% loss | 0.96-0.99 | 0.94-0.96 | 0.93-0.95 |
+| 20 Mbit/s, 150 ms, 10% loss | 1.06-1.29 | 1.01-1.25 | 1.02-1.22 |
+
+Beside a dead router, any fetch takes at least 2 s. Beside one with room, the mirror supplied no byte in 12 fetches on the first and the last link.

@@ -128,3 +128,39 @@ The first minority case on real processes reported 0% for a console over TCP, wh
 The TCP model visited every connection of a router at each poll. With a schedule, 1,000 consoles without UDP take 14, 17 and 18 s of CPU time instead
 of 27, 31 and 22 s (measured in pairs on a busy machine), with the same trace. Otherwise the profiles of three mixed scenarios are flat: apart from the
 consumer's `has_waiting_request` and the heap of a link's arrivals, with 10% in one scenario each, no function has over about 5%.
+
+## The populations of the sweeps
+
+bench/links/sweep_sharing.py --suites mixed isolation --first-seed 1001 --seed-count 24
+
+Each seed is a population of consoles on one to four routers. Router clocks are up to 10 s apart, and every second one is stepped during
+the run. The script needs only Python's standard library. It prints each seed's figures, and then each goal beside the range over the seeds.
+
+| `--suites` | Population | Figures |
+|---|---|---|
+| `mixed` | 3 to 1,000 consoles per router, of two to eight kinds: private links from 0.3 Mbit/s to 1 Gbit/s, private and shared policers, shared links with any queue, carrier NAT, no UDP, two links. They have 1 to 8% loss and list up to four routers. Some seeds have full ports or faults | `fair_stretch` per class, over fetches with a fair time of at least 20 s; bytes sent / what headers and random loss require; drops; queueing delay |
+| `isolation` | A few consoles, beside such a mixture and alone | The ratio of their times |
+| `competition` | 1 to 100 consoles and 1 to 20 CUBIC or BBR flows under FIFO, CoDel or PIE | Each side's mean rate / an equal share per flow |
+| `minority` | One link on which up to a fifth of the consoles have no UDP, or four routers | Their rate / the mean rate |
+| `slow-port` | Full ports, of which one has a twentieth of its rate for 15 s | Drops from 2 s later; the time until the restored port carries 90% of the mean |
+| `stalls` | Full ports, and routers or consoles that pause for 25 ms at a time | Drops and utilization |
+| `private` | One class of private links | Time / the time with the program `--reference`, which may be that of 0.1.0 |
+
+`--max-consoles` (100) and `--max-mbps` (300) limit each scenario, and a seed's population depends on both. With these defaults, most seeds
+take 1 to 5 s of one core. `--write-scenarios DIRECTORY` writes the scenario files instead of running them, and `--back-end run --jobs 1`
+uses real processes.
+
+bench/links/sweep_contention.py --first-seed 1001 --seed-count 20
+
+The script generates seeded crowds of 2 to 1,000 consoles behind a bottleneck of up to 1 Gbit/s, with content for 30 s at
+an equal share (90 s in `small-shares`), RTTs of 10 to 150 ms and up to 10% loss. It prints each goal beside the median and
+the worst value over the seeds. `--back-end run --jobs 1` uses real processes, and `--scenario-directory` keeps the scenarios.
+
+| `--cases` | Bottleneck |
+|---|---|
+| `fifo` | A FIFO of 20 to 200 ms, offered 1.2 to 40 times its rate, with shares from 1 Mbit/s and arrivals over 3 to 15 s |
+| `shallow-buffer`, `policer`, `codel`, `pie`, `fq-codel`, `ecn` | The same with a 5 ms buffer, a token bucket or an AQM |
+| `jitter`, `capacity-steps` | The same with up to 30 ms of jitter on the access links, or a rate that falls and rises |
+| `two-routers`, `many-links` | Two routers feed the link, or one router feeds 24 to 48 links and 8 consoles outside them |
+| `unequal-links`, `private-policers` | One router feeds 2 to 8 links whose rates differ by up to 6 times, or consoles that each have their own policer |
+| `small-shares`, `same-second` | Shares from 100 kbit/s, with staggered arrivals or all in one second |

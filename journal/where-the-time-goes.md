@@ -221,3 +221,21 @@ that we inspected used a whole core, had 247 active fetches, and sent 12 to 28% 
 [The rule for noisy ports](long-crowds.md) followed from this, and has run only in simulations and on idle machines.
 
 **Conclusion.** Nothing broke in 85 minutes with 6 GB, and the mean was 17% below the limit of equal sharing. A valid run needs machines without steal, or fewer consoles on the busiest ones.
+
+## How the report divides a fetch's time
+
+A fetch is recorded in up to 64 intervals. Each interval's time goes to these uses, in this order:
+
+| Use | Measurement |
+|---|---|
+| Verifying and installing | From the last slice to the end |
+| Receiving at the rate of its own links | Received bytes / the capacity of its access links without `backup`. It includes headers and waste |
+| Waiting in its router's order | The client's own state, sampled every 0.5 s |
+| Waiting for the name and the first byte | The rest of the time before the first slice |
+| Its router was down or cut off | The router was crashed or paused, or had no path to an origin |
+| Its shared link, or its router's port, was full | The link transmitted 90% of its capacity in those 0.5 s |
+| Its router was fetching | The router's PIT was not empty, for any client |
+| Anything else | Such as congestion control, a fault of the client, or a busy CPU |
+
+Each of the last four takes the share of the remaining time in which its condition held. Several routers count by the bytes that each delivered to the client.
+A condition need not have caused the wait.
