@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import json
 import lzma
 import os
 import signal
@@ -30,6 +31,9 @@ LOG_PART_BYTES = 100_000
 # Compresses the report of 75 minutes within the usual time between SIGTERM and SIGKILL.
 XZ_PRESET = 1
 
+# The further digits of a report's times are a third of its compressed size.
+REPORT_DECIMAL_COUNT = 4
+
 
 def read_log_ends(path: Path) -> bytes:
     text = path.read_bytes()
@@ -37,6 +41,11 @@ def read_log_ends(path: Path) -> bytes:
         return text
     notice = b"\n[%d bytes omitted]\n" % (len(text) - 2 * LOG_PART_BYTES)
     return text[:LOG_PART_BYTES] + notice + text[-LOG_PART_BYTES:]
+
+
+def compress_report(path: Path) -> bytes:
+    report = json.loads(path.read_bytes(), parse_float=lambda text: round(float(text), REPORT_DECIMAL_COUNT))
+    return lzma.compress(json.dumps(report, separators=(",", ":")).encode(), preset=XZ_PRESET)
 
 
 def run_shard(arguments: argparse.Namespace) -> int:
@@ -52,7 +61,8 @@ def run_shard(arguments: argparse.Namespace) -> int:
             "--hosts", directory / "hosts", "--shard-index", arguments.shard_index,
             "--start-time", arguments.start_time, "--keys", arguments.keys, "--threads", thread_count,
             "--tunnel-mtu", arguments.mtu, "--work-directory", directory / "run", "--report", report_path,
-            "--reserve-caches", *([] if arguments.no_realtime else ["--realtime"])]
+            "--reserve-caches", *([] if arguments.no_realtime else ["--realtime"]),
+            *(["--router-threads", arguments.router_threads] if arguments.router_threads else [])]
         with report_path.with_suffix(".log").open("w") as log:
             testbed = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
             signal.signal(signal.SIGTERM, lambda *_: testbed.terminate())
@@ -64,7 +74,7 @@ def run_shard(arguments: argparse.Namespace) -> int:
         print(f"error: the shard exited {exit_code} without a report; see {report_path.with_suffix('.log')}",
               file=sys.stderr)
         return exit_code or 1
-    report_path.with_suffix(".json.xz").write_bytes(lzma.compress(report_path.read_bytes(), preset=XZ_PRESET))
+    report_path.with_suffix(".json.xz").write_bytes(compress_report(report_path))
     report_path.unlink()
     return 0
 
@@ -131,6 +141,7 @@ def main() -> None:
         command.add_argument("--port", type=int, default=FIRST_PORT, help="the first UDP port of each shard")
         command.add_argument("--threads", type=int,
                              help="of the emulator, equal on all machines; default: 5/8 of the cores")
+        command.add_argument("--router-threads", type=int, help="of each router; default: as in `run`")
         command.add_argument("--work-directory", type=Path, help="needs room for the patch; default: $TMPDIR")
         command.add_argument("--no-realtime", action="store_true", help="omit SCHED_FIFO, which needs root")
         command.add_argument("--mtu", type=int, required=command is shard, default=MAX_UDP_MTU_BYTES,

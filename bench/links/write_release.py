@@ -127,7 +127,7 @@ class Release(Rehearsal):
         return [{"at_s": self.scale_time(FAULT_TIME_S), **fault,
                  "duration_s": self.scale_time(fault["duration_s"])} for fault in faults]
 
-    def format_release(self, seed: int, criteria: list[Table]) -> str:
+    def format_release(self, seed: int, criteria: list[Table], timeout_s: int | None = None) -> str:
         console_count = sum(group["count"] for group in self.client_groups)
         router_count = sum(group["count"] for group in self.router_groups)
         core_count = math.ceil(self.edge_count * self.port_mbps / VALID_MBPS_PER_CORE)
@@ -140,7 +140,7 @@ class Release(Rehearsal):
             "run": {"environment": "cluster" if len(self.zone_names) > 1 else "single_host",
                     "cores": core_count, "memory_gib": MEMORY_GIB_PER_CORE * core_count,
                     "setup_timeout_s": 60 + self.scale_time(540),
-                    "timeout_s": 60 + self.scale_time(TIMEOUT_S)},
+                    "timeout_s": timeout_s or 60 + self.scale_time(TIMEOUT_S)},
             **self.get_network_tables(),
             "content": [{"name": "patch", "size_bytes": self.patch_bytes}],
             "client_groups": self.client_groups,
@@ -164,6 +164,8 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--time-factor", type=parse_factor,
                         help="multiplies the patch's size and the times of arrivals and faults")
     parser.add_argument("--seed", type=int, default=1, help="also selects the routers that fail")
+    parser.add_argument("--timeout", type=int, metavar="SECONDS",
+                        help="ends the run with its report; default: 60 s plus 1.5 times the limit")
     parser.add_argument("--without-limits", action="store_true",
                         help="omits the criteria that the testbed of 0.4.0 lacks")
     parser.add_argument("--static-consoles", action="store_true",
@@ -182,7 +184,8 @@ def format_scenario(arguments: argparse.Namespace) -> str:
     release = make_release(arguments)
     if arguments.static_consoles:
         release.use_static_consoles()
-    return "# Written by bench/links/write_release.py.\n" + release.format_release(arguments.seed, criteria)
+    text = release.format_release(arguments.seed, criteria, arguments.timeout)
+    return f"# Written by bench/links/write_release.py.\n{text}"
 
 
 def main() -> None:

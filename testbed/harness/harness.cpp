@@ -121,7 +121,8 @@ class Harness {
     const bool starts_routers_early = context_.get_options().reserves_caches && warm_indices.empty();
     if (shard && !starts_routers_early) wait_until(deadline - kRouterLeadTime);
     if (!warm_indices.empty()) finish_warming(warm_indices);
-    std::cerr << "setup: starting the routers\n";
+    std::cerr << fmt::format("setup: starting the routers, {:.1f} s before the deadline\n",
+                             to_seconds(deadline - get_current_time()));
     set_up_routers(conditions, deadline);
     nodes_.prepare_measurement();
     if (shard) wait_until(deadline);
