@@ -10,6 +10,7 @@ constexpr size_t kMaxShardReportBytes = size_t{1} << 30;
 
 struct MergeArguments {
   std::vector<std::string> shard_report_paths;
+  bool allows_missing_shards = false;
   ReportOptions reports;
 };
 
@@ -21,7 +22,7 @@ Result<int> merge_reports(const MergeArguments& arguments) {
     if (!report) return make_error(ErrorCode::kInvalidArgument, "{}: {}", path, report.error().message);
     reports.push_back(std::move(*report));
   }
-  const Result<MergedRun> run = merge_shard_reports(std::move(reports));
+  const Result<MergedRun> run = merge_shard_reports(std::move(reports), arguments.allows_missing_shards);
   RANKCAST_RETURN_IF_ERROR(run);
   return write_reports(run->scenario, run->record, arguments.reports);
 }
@@ -35,6 +36,8 @@ void add_merge_command(CLI::App& app, int& exit_code) {
   command.add_option("SHARD_REPORT", arguments->shard_report_paths, "The --report of each shard")
       ->required()
       ->type_name("FILE");
+  command.add_flag("--allow-missing", arguments->allows_missing_shards,
+                   "Count the fetches of a shard without a report as unfinished");
   add_report_options(command, arguments->reports);
   command.callback([arguments, &exit_code] { exit_code = convert_to_exit_code(merge_reports(*arguments)); });
 }

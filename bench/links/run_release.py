@@ -88,6 +88,7 @@ def merge_shards(arguments: argparse.Namespace) -> int:
         if not paths:
             sys.exit(f"error: {arguments.output_directory} contains no shard-N.json.xz")
         return subprocess.run([arguments.bin_directory / "rankcast-testbed", "merge", *paths,
+                               "--allow-missing",
                                "--report", arguments.output_directory / "report.json",
                                "--html", arguments.output_directory / "report.html"]).returncode
 

@@ -1,5 +1,6 @@
 #include "testbed/harness/shard_files.hpp"
 
+#include <set>
 #include <sstream>
 
 #include "cli/output.hpp"
@@ -13,9 +14,10 @@ constexpr int kShardReportVersion = 3;
 constexpr double kResidualDelayS = 10;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 
-Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
+Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports, bool allows_missing_shards) {
   const ShardReport::RunIdentity& run = sorted_reports.front().run;
   size_t expected_index = 0;
+  std::optional<size_t> previous_index;
   for (const ShardReport& report : sorted_reports) {
     if (report.run != run) {
       return make_error(
@@ -23,13 +25,40 @@ Result<> check_shard_set(const std::vector<ShardReport>& sorted_reports) {
           "the reports of shards {} and {} differ in their scenario, seed, start time or host count",
           sorted_reports.front().shard_index, report.shard_index);
     }
-    if (report.shard_index < expected_index)
+    if (std::exchange(previous_index, report.shard_index) == report.shard_index)
       return make_error(kInvalid, "the report of shard {} is given twice", report.shard_index);
     if (report.shard_index == expected_index) ++expected_index;
   }
-  if (expected_index < run.shard_count)
-    return make_error(kInvalid, "the report of shard {} of {} is missing", expected_index, run.shard_count);
+  if (expected_index < run.shard_count && !allows_missing_shards) {
+    return make_error(kInvalid, "the report of shard {} of {} is missing; --allow-missing merges the others",
+                      expected_index, run.shard_count);
+  }
   return {};
+}
+
+/// Returns empty records of the hosts and shared links that `record` lacks. Their fetches are unfinished.
+RunRecord make_missing_records(const RunRecord& record, const Scenario& scenario, size_t shard_index) {
+  std::set<size_t> host_indices;
+  for (const NodeRecord& node : record.nodes) host_indices.insert(node.node_index);
+  for (const ClientRecord& client : record.clients) host_indices.insert(client.client_index);
+  RunRecord missing;
+  for (size_t index = 0; index < scenario.hosts.size(); ++index) {
+    const ScenarioHost& host = scenario.hosts[index];
+    if (host_indices.contains(index)) continue;
+    if (host.role == HostRole::kClient) {
+      missing.clients.push_back({.client_index = index,
+                                 .error_message = "the report of its shard is missing",
+                                 .interfaces = std::vector<InterfaceRecord>(host.link_indices.size()),
+                                 .shard_index = shard_index});
+    } else {
+      missing.nodes.push_back({.node_index = index});
+    }
+  }
+  for (size_t index = 0; index < scenario.shared_links.size(); ++index) {
+    if (!std::ranges::binary_search(record.shared_links, index, {}, &SharedLinkRecord::link_index))
+      missing.shared_links.emplace_back().link_index = index;
+  }
+  return missing;
 }
 
 bool has_valid_activity(const ClientRecord& client, const Scenario& scenario) {
@@ -128,14 +157,20 @@ Result<ShardReport> parse_shard_report(std::string_view text) {
   }
 }
 
-Result<MergedRun> merge_shard_reports(std::vector<ShardReport> reports) {
+Result<MergedRun> merge_shard_reports(std::vector<ShardReport> reports, bool allows_missing_shards) {
   std::ranges::sort(reports, {}, &ShardReport::shard_index);
-  RANKCAST_RETURN_IF_ERROR(check_shard_set(reports));
+  RANKCAST_RETURN_IF_ERROR(check_shard_set(reports, allows_missing_shards));
   Result<Scenario> scenario =
       parse_scenario(reports.front().run.scenario_text, "scenario_text", reports.front().run.seed);
   RANKCAST_RETURN_IF_ERROR(scenario);
   MergedRun run{.scenario = std::move(*scenario), .record = {.seed = reports.front().run.seed}};
   for (const ShardReport& report : reports) merge_record(run.record, report.record);
+  if (const size_t shard_count = reports.front().run.shard_count; reports.size() < shard_count) {
+    merge_record(run.record, make_missing_records(run.record, run.scenario, shard_count));
+    run.record.notes.push_back(
+        fmt::format("The reports of {} of {} shards are missing. Their fetches count as unfinished.",
+                    shard_count - reports.size(), shard_count));
+  }
   std::ranges::sort(run.record.clients, {}, &ClientRecord::client_index);
   if (!matches_scenario(run.record, run.scenario))
     return make_error(

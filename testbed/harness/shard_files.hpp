@@ -33,7 +33,8 @@ struct MergedRun {
   RunRecord record;
 };
 
-/// Fails unless `reports` has exactly one report of each shard of one run.
-Result<MergedRun> merge_shard_reports(std::vector<ShardReport> reports);
+/// Fails unless `reports` has one report of each shard of one run, or at most one with
+/// `allows_missing_shards`.
+Result<MergedRun> merge_shard_reports(std::vector<ShardReport> reports, bool allows_missing_shards);
 
 }  // namespace rankcast::testbed

@@ -340,6 +340,15 @@ def test_shards_merge_into_one_report(start_run, tmp_path, variant):
 
     assert "shard 1 of 3 is missing" in run_command(TESTBED, "merge", *paths[::2], expected_code=2).stderr
     assert "given twice" in run_command(TESTBED, "merge", *paths, paths[0], expected_code=2).stderr
+    unfinished_count = 0
+    for missing_path in paths:
+        other_paths = [path for path in paths if path != missing_path]
+        command = [TESTBED, "merge", *other_paths, "--allow-missing", "--report", tmp_path / "partial.json"]
+        merge = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
+        assert "The reports of 1 of 3 shards are missing" in merge.stdout
+        clients = json.loads((tmp_path / "partial.json").read_text())["clients"]
+        unfinished_count += sum(client["outcome"] == "unfinished" for client in clients)
+    assert unfinished_count == 2
     report = merge_reports(tmp_path, paths)
     assert [client["outcome"] for client in report["clients"]] == ["success"] * 2
     assert all(entry["passed"] for entry in report["criteria"])
