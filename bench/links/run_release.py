@@ -21,6 +21,10 @@ FIRST_PORT = 7000
 # The emulator and its consoles need this part of a machine, and the routers and the network the rest.
 EMULATOR_CORE_SHARE = 5 / 8
 
+# `measure` runs the start of this release, whose ports carry 4 Gbit/s.
+MEASURED_SIZE = write_release.Size(zone_count=1, console_factor=0.4, time_factor=0.01, routers_per_region=1)
+MEASURED_DURATION_S = 8
+
 LOCAL_SETUP_S = 20
 LOCAL_SETUP_S_PER_GB = 15
 MAX_UDP_MTU_BYTES = 60_000
@@ -48,10 +52,14 @@ def compress_report(path: Path) -> bytes:
     return lzma.compress(json.dumps(report, separators=(",", ":")).encode(), preset=XZ_PRESET)
 
 
+def list_thread_options(arguments: argparse.Namespace) -> list[str]:
+    thread_count = arguments.threads or max(round(EMULATOR_CORE_SHARE * len(os.sched_getaffinity(0))), 1)
+    return ["--threads", str(thread_count), *([] if arguments.no_realtime else ["--realtime"])]
+
+
 def run_shard(arguments: argparse.Namespace) -> int:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     report_path = arguments.output_directory / f"shard-{arguments.shard_index}.json"
-    thread_count = arguments.threads or max(round(EMULATOR_CORE_SHARE * len(os.sched_getaffinity(0))), 1)
     with tempfile.TemporaryDirectory(dir=arguments.work_directory) as name:
         directory = Path(name)
         (directory / "release.toml").write_text(write_release.format_scenario(arguments))
@@ -59,10 +67,9 @@ def run_shard(arguments: argparse.Namespace) -> int:
         command = [
             arguments.bin_directory / "rankcast-testbed", "run", directory / "release.toml",
             "--hosts", directory / "hosts", "--shard-index", arguments.shard_index,
-            "--start-time", arguments.start_time, "--keys", arguments.keys, "--threads", thread_count,
+            "--start-time", arguments.start_time, "--keys", arguments.keys,
             "--tunnel-mtu", arguments.mtu, "--work-directory", directory / "run", "--report", report_path,
-            "--reserve-caches", *([] if arguments.no_realtime else ["--realtime"]),
-            *(["--router-threads", arguments.router_threads] if arguments.router_threads else [])]
+            "--reserve-caches", *list_thread_options(arguments)]
         with report_path.with_suffix(".log").open("w") as log:
             testbed = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
             signal.signal(signal.SIGTERM, lambda *_: testbed.terminate())
@@ -91,6 +98,24 @@ def merge_shards(arguments: argparse.Namespace) -> int:
                                "--allow-missing",
                                "--report", arguments.output_directory / "report.json",
                                "--html", arguments.output_directory / "report.html"]).returncode
+
+
+def measure_machine(arguments: argparse.Namespace) -> int:
+    """Prints the Gbit that consoles receive per CPU second. The time that the host withholds counts too."""
+    scenario = write_release.Release(MEASURED_SIZE).format_release(1, [], MEASURED_DURATION_S)
+    with tempfile.TemporaryDirectory() as name:
+        scenario_path, report_path = Path(name, "release.toml"), Path(name, "report.json")
+        scenario_path.write_text(scenario)
+        subprocess.run([arguments.bin_directory / "rankcast-testbed", "run", scenario_path,
+                        "--report", report_path, "--reserve-caches", *list_thread_options(arguments)],
+                       stdout=subprocess.DEVNULL, check=False)
+        if not report_path.exists():
+            sys.exit("error: rankcast-testbed wrote no report")
+        report = json.loads(report_path.read_text())
+    received_bytes = sum(link["bytes_received"] for link in report["client_link_classes"].values())
+    busy_s = sum(sum(times[:-1]) for times in report["emulators"][0]["cpu_times"])  # The last state is idle.
+    print(f"{8e-9 * received_bytes / busy_s:.3f}")
+    return 0
 
 
 def terminate_processes(process_ids: list[int]) -> None:
@@ -132,19 +157,22 @@ def main() -> None:
     shard = commands.add_parser("shard", help="run this machine's shard")
     local = commands.add_parser("local", help="run all shards on this machine, and merge them")
     merge = commands.add_parser("merge", help="merge the shards' reports, which can be in subdirectories")
-    for command, function in ((shard, run_shard), (local, run_local_shards), (merge, merge_shards)):
+    measure = commands.add_parser("measure", help="print this machine's Gbit/s per core")
+    for command, function in ((shard, run_shard), (local, run_local_shards), (merge, merge_shards),
+                              (measure, measure_machine)):
         command.set_defaults(function=function)
-        command.add_argument("--output-directory", type=Path, required=True, help="has the reports and logs")
         command.add_argument("--bin-directory", type=Path, default=BIN_DIRECTORY,
                              help="has rankcast and rankcast-testbed; default: build/bin")
+    for command in (shard, local, merge):
+        command.add_argument("--output-directory", type=Path, required=True, help="has the reports and logs")
+    for command in (shard, local, measure):
+        command.add_argument("--threads", type=int,
+                             help="of the emulator, equal on all machines; default: 5/8 of the cores")
+        command.add_argument("--no-realtime", action="store_true", help="omit SCHED_FIFO, which needs root")
     for command in (shard, local):
         write_release.add_scenario_arguments(command)
         command.add_argument("--port", type=int, default=FIRST_PORT, help="the first UDP port of each shard")
-        command.add_argument("--threads", type=int,
-                             help="of the emulator, equal on all machines; default: 5/8 of the cores")
-        command.add_argument("--router-threads", type=int, help="of each router; default: as in `run`")
         command.add_argument("--work-directory", type=Path, help="needs room for the patch; default: $TMPDIR")
-        command.add_argument("--no-realtime", action="store_true", help="omit SCHED_FIFO, which needs root")
         command.add_argument("--mtu", type=int, required=command is shard, default=MAX_UDP_MTU_BYTES,
                              help="of the network between the machines")
     shard.add_argument("--hosts", nargs="+", required=True, metavar="HOST", help="all machines, in one order")

@@ -100,18 +100,22 @@ void HopForwarder::forward_packet(LinkPacket&& packet) {
 }
 
 void HopForwarder::dispatch_packet(Flow& flow, LinkPacket&& packet) {
-  const Location& location = flow.locations[packet.hop_count];
+  Location location = flow.locations[packet.hop_count];
+  const Location& own_location = options_.location;
+  // One thread sends all packets to a shard, so that they share frames. Networks limit the rate of frames.
+  if (location.shard_index != own_location.shard_index)
+    location.thread_index = (location.shard_index + own_location.shard_index) % options_.thread_count;
   if (LocalHop* hop = flow.local_hops[packet.hop_count]) {
     const Duration lag = hop->link.get_last_event_time() - packet.time;
     if (lag > 0ns) reactor_->get_counters().lags.add_duration(lag);
     hop->link.add_packet(std::move(packet));
     schedule_hop(*hop);
-  } else if (location.shard_index != options_.location.shard_index) {
-    options_.tunnel->send_entry(location.shard_index, kPacketChannel, encode_link_packet_header(packet),
-                                packet.datagram.get_bytes(), packet.ecn, packet.time);
-  } else if (location.thread_index != options_.location.thread_index) {
+  } else if (location.thread_index != own_location.thread_index) {
     if (location.thread_index >= outboxes_.size()) outboxes_.resize(location.thread_index + 1);
     outboxes_[location.thread_index].push_back(std::move(packet));
+  } else if (location.shard_index != own_location.shard_index) {
+    options_.tunnel->send_entry(location.shard_index, kPacketChannel, encode_link_packet_header(packet),
+                                packet.datagram.get_bytes(), packet.ecn, packet.time);
   } else {
     if (!flow.receiver) flow.receiver = options_.get_link_receiver(packet.flow_id / 2);
     flow.receiver(std::move(packet));

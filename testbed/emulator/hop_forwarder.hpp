@@ -14,6 +14,7 @@ struct HopForwarderOptions {
   const std::vector<HopPosition>* positions = nullptr;
   const Placement* placement = nullptr;
   Location location;
+  size_t thread_count = 1;
   Tunnel* tunnel = nullptr;  ///< nullptr in a run with one shard.
 
   /// Must empty the vector, and call dispatch_packet() for each packet on that thread of this shard.

@@ -95,7 +95,7 @@ void Tunnel::send_entry(size_t remote_shard_index, size_t channel_index, ByteSpa
   writer.write_bytes(header);
   writer.write_bytes(datagram);
   ++shard.sent_count;
-  shard.deadline = std::min(shard.deadline, shard.start_time + ((due_time - shard.start_time) / 4));
+  shard.deadline = std::min(shard.deadline, shard.start_time + ((due_time - shard.start_time) / 2));
 }
 
 void Tunnel::flush_frames(TimePoint now) {
@@ -155,6 +155,7 @@ void Tunnel::send_frame(size_t remote_shard_index) {
 
 void Tunnel::transmit_frame(size_t remote_shard_index, ByteSpan frame) {
   reactor_->get_counters().tunnel_bytes += frame.size();
+  ++reactor_->get_counters().tunnel_frame_count;
   reactor_->send_datagram(socket_index_, options_.shard_addresses[remote_shard_index], frame,
                           EcnCodepoint::kNotEct);
 }

@@ -73,7 +73,7 @@ class Tunnel {
   }
 
   /// The entry consists of `header` and `datagram`. A frame costs much more than an entry, so the entry waits
-  /// for others during a quarter of the time until its `due_time`. The rest of that time absorbs the
+  /// for others during half of the time until its `due_time`. The rest of that time absorbs the
   /// network's jitter and repairs.
   void send_entry(size_t remote_shard_index, size_t channel_index, ByteSpan header, ByteSpan datagram,
                   EcnCodepoint ecn, TimePoint due_time = {});

@@ -35,6 +35,7 @@ Worker::Worker(const EmulatorOptions& options, size_t thread_index, std::deque<W
                                .positions = &options.hop_positions,
                                .placement = &options.placement,
                                .location = {options.tunnel.shard_index, thread_index},
+                               .thread_count = options.thread_count,
                                .tunnel = tunnel_.get(),
                                .post_packets =
                                    [&workers](size_t index, std::vector<LinkPacket>& packets) {

@@ -27,11 +27,12 @@ std::string LoadSummary::describe_interval(const EmulatorRecord& counters,
                       get_percent(CpuState::kKernel), get_percent(CpuState::kSteal));
   if (counters.tunnel_bytes == 0) return text;
   const double interval_s = static_cast<double>(cpu_samples.size()) * kCpuSampleIntervalS;
-  return text +
-         fmt::format(", tunnel {} with {} packets lost so far",
-                     format_rate(8 * static_cast<double>(counters.tunnel_bytes - last_counters.tunnel_bytes) /
-                                 interval_s),
-                     counters.tunnel_drop_count);
+  const auto get_rate = [&](uint64_t EmulatorRecord::* counter) {
+    return static_cast<double>(counters.*counter - last_counters.*counter) / interval_s;
+  };
+  return text + fmt::format(", tunnel {} in {:.0f} frames/s with {} packets lost so far",
+                            format_rate(8 * get_rate(&EmulatorRecord::tunnel_bytes)),
+                            get_rate(&EmulatorRecord::tunnel_frame_count), counters.tunnel_drop_count);
 }
 
 }  // namespace rankcast::testbed

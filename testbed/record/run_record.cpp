@@ -52,6 +52,7 @@ EmulatorRecord sum_emulators(const std::vector<EmulatorRecord>& emulators) {
     total.unintended_drop_count += emulator.unintended_drop_count;
     total.tunnel_drop_count += emulator.tunnel_drop_count;
     total.tunnel_bytes += emulator.tunnel_bytes;
+    total.tunnel_frame_count += emulator.tunnel_frame_count;
     total.lags.add_histogram(emulator.lags);
     total.cpu_s += emulator.cpu_s;
     total.steal_s += emulator.steal_s;

@@ -146,8 +146,9 @@ struct EmulatorRecord {
   size_t shard_index = 0;
   uint64_t packet_count = 0;
   uint64_t unintended_drop_count = 0;
-  uint64_t tunnel_drop_count = 0;  ///< The unintended drops that happened between machines.
-  uint64_t tunnel_bytes = 0;       ///< The UDP payload that it sent to other machines.
+  uint64_t tunnel_drop_count = 0;   ///< The unintended drops that happened between machines.
+  uint64_t tunnel_bytes = 0;        ///< The UDP payload that it sent to other machines.
+  uint64_t tunnel_frame_count = 0;  ///< The datagrams of `tunnel_bytes`. Only progress lines show it.
   DurationHistogram lags;
   double cpu_s = 0;    ///< Of the harness: link emulation and the hash_sink clients.
   double steal_s = 0;  ///< The CPU time that the hypervisor withheld from the machine.
