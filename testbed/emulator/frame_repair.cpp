@@ -28,10 +28,12 @@ void FrameHistory::visit_frames(SequenceRange range, const std::function<void(By
     visit(frame->bytes);
 }
 
-bool GapTracker::accept_frame(TimePoint now, SequenceRange frame) {
+bool GapTracker::accept_frame(TimePoint now, SequenceRange frame, Duration queue_delay) {
   if (frame.end <= frame.begin) return false;
   if (frame.begin >= next_sequence_number_) {
-    if (frame.begin > next_sequence_number_) gaps_[frame.begin] = {next_sequence_number_, now};
+    // Behind a longer queue, every request would be answered, and the repeats would keep that queue full.
+    const int request_count = queue_delay < kRequestInterval ? 0 : kMaxRequestCount;
+    if (frame.begin > next_sequence_number_) gaps_[frame.begin] = {next_sequence_number_, now, request_count};
     missing_count_ += frame.begin - std::exchange(next_sequence_number_, frame.end);
     return true;
   }

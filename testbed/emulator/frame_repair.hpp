@@ -37,8 +37,9 @@ class FrameHistory {
 /// The entries that one thread has missed of one shard.
 class GapTracker {
  public:
-  /// Returns false if the frame is a duplicate, or too late.
-  bool accept_frame(TimePoint now, SequenceRange frame);
+  /// Returns false if the frame is a duplicate, or too late. `queue_delay` is its transit time above the
+  /// least.
+  bool accept_frame(TimePoint now, SequenceRange frame, Duration queue_delay = {});
 
   /// Calls `request_range` for each gap that is due. Returns when to call it again.
   TimePoint request_gaps(TimePoint now, const std::function<void(SequenceRange)>& request_range);

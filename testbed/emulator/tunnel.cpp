@@ -129,10 +129,12 @@ void Tunnel::receive_frame(TimePoint receive_time, const SocketAddress& /*source
   GapTracker& gaps = shards_[frame->shard_index].gaps;
   const uint64_t missing_count = gaps.get_missing_count();
   const uint64_t sequence_number = frame->first_sequence_number;
-  if (!gaps.accept_frame(receive_time, {sequence_number, sequence_number + frame->entries.size()})) return;
-  if (gaps.get_missing_count() > missing_count) reactor_->schedule_timer(repair_timer_, receive_time);
   const Duration clock_offset =
       shards_[frame->shard_index].clock.update_offset(frame->send_time, receive_time);
+  if (!gaps.accept_frame(receive_time, {sequence_number, sequence_number + frame->entries.size()},
+                         receive_time - frame->send_time - clock_offset))
+    return;
+  if (gaps.get_missing_count() > missing_count) reactor_->schedule_timer(repair_timer_, receive_time);
   const SharedBytes shared_bytes = reactor_->share_bytes(bytes);
   for (const auto& [channel_index, ecn, datagram] : frame->entries) {
     if (channel_index == kRepairChannel) repeat_frames(frame->shard_index, datagram);

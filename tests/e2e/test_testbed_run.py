@@ -458,7 +458,7 @@ def test_generated_release_runs_with_zones(start_run):
     generator = Path(__file__).parents[2] / "bench/links/write_release.py"
     scenario = subprocess.check_output(
         [sys.executable, generator, "32-cores", "--zones", "2", "--console-factor", "0.004",
-         "--time-factor", "0.001", "--without-limits"], text=True)
+         "--time-factor", "0.001", "--timeout", "240", "--without-limits"], text=True)
     report = start_run(scenario, "--threads", 2).read_report()
     assert sum(node["counters"].get("rankcast_redirects_sent_total", 0) for node in report["nodes"]) > 0
     assert report["metrics"]["metered_byte_ratio"]["max"] > 0

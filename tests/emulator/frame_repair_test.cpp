@@ -42,6 +42,14 @@ TEST(GapTracker, CountsAFrameAsLostAfterThreeRequests) {
   EXPECT_EQ(tracker.get_missing_count(), 3);
 }
 
+TEST(GapTracker, RequestsNoFrameThatALongQueueHasDropped) {
+  GapTracker tracker;
+  tracker.accept_frame(kSendTime, {3, 4}, 100ms);
+  tracker.accept_frame(kSendTime, {6, 7}, 5ms);
+  EXPECT_THAT(list_requests(tracker, 0ms), ElementsAre(SequenceRange{4, 6}));
+  EXPECT_EQ(tracker.get_missing_count(), 5);
+}
+
 TEST(FrameHistory, ReturnsTheRecentFramesOfARange) {
   FrameHistory history;
   for (uint8_t index = 0; index < 5; ++index) {
