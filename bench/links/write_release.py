@@ -47,6 +47,7 @@ class Size:
     time_factor: float
     routers_per_region: int = ROUTERS_PER_REGION
     zipf_exponent: float = ZIPF_EXPONENT
+    edges_per_backbone_router: int = EDGES_PER_BACKBONE_ROUTER
 
 
 # A machine runs one region. With this exponent, the busiest has 31% of its zone's consoles, and about
@@ -54,6 +55,8 @@ class Size:
 SHARDED_ZIPF_EXPONENT = 0.25
 
 PRESETS = {"full": Size(ZONE_COUNT, 1, 1, zipf_exponent=SHARDED_ZIPF_EXPONENT),
+           "all-nodes": Size(60, 1.126, 0.07, routers_per_region=2, zipf_exponent=SHARDED_ZIPF_EXPONENT,
+                             edges_per_backbone_router=4),
            "tenth": Size(8, 0.844, 1, routers_per_region=2, zipf_exponent=SHARDED_ZIPF_EXPONENT),
            "32-cores": Size(1, 0.34, 0.04)}
 
@@ -73,7 +76,7 @@ class Release(Rehearsal):
         for name in ("hotspot", "policed_hotspot"):
             self.link_classes[name]["metered"] = True
         self.edge_count = size.zone_count * self.routers_per_zone
-        parent_name = self.add_tiers(max(self.edge_count // EDGES_PER_BACKBONE_ROUTER, 2))
+        parent_name = self.add_tiers(max(self.edge_count // size.edges_per_backbone_router, 2))
         consoles_per_router = CONSOLE_COUNT / ZONE_COUNT / ROUTERS_PER_ZONE * size.console_factor
         for index in range(size.zone_count):
             self.add_zone(index, parent_name, consoles_per_router * self.routers_per_zone)
