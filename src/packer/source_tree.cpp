@@ -130,6 +130,7 @@ Result<SourceTree> read_source_tree(FileSystem& file_system, const std::filesyst
     tree.files.add_entry({.path = "file", .size_bytes = (*status)->size_bytes});
     tree.file_hash.emplace();
   } else {
+    progress.begin_step("scanning", 0);
     Result<SourceListing> listing = list_source_directory(file_system, root, excluded_patterns);
     RANKCAST_RETURN_IF_ERROR(listing);
     tree.files = std::move(listing->files);
