@@ -31,12 +31,16 @@ Measured on 10 virtual machines with 1 or 2 cores and an MTU of 1,500. The clien
 | `787e7854` with fsync disabled, `names`, 30 s | Power loss of all origins and of one client | 382 | 24 ms | 1.86 s | 104, among them 24 of `durable_copies` and 7 of `durable_outputs` |
 | `787e7854`, `names`, 270 s | 14 power losses of machines, twice of all origins at once; 4 partitions, 2 of them one-way; 2 pauses; a kill; an origin and a parent replaced | 3,116 | 32 ms | 2.45 s | 0 |
 | `787e7854`, `crowd`, 170 s | 6 power losses, once of all origins; a partition; a pause; an edge replaced | 284 | 27 ms | 0.54 s | 0 |
+| `54cc691f`, `components`, 200 s | 21 power losses of both clients, 7 of all origins and 6 of an edge; 4 partitions | 2,460 | 26 ms | | 0 |
+| `e165f7ee`, `names`, 170 s | 16 power losses, twice of all origins; 7 partitions, 4 of them one-way; 3 pauses | 2,254 | 25 ms | 0.82 s | 0 |
 
 The first row shows that the power losses are real, and that the check notices them. The derived outages agreed with the injected ones, except that they begin up to 2 s early where both ends of a link lost their last rows.
 
 The faults did not excuse most commands. In the second run, 939 of 1,080 successful fetches had to return a current record, 429 of 553 publishes had a majority throughout, and the origins had 367 confirmed copies at their restarts.
 In the third, 98% of the consoles arrived at a full port, and one sample of `rankcast_waiting_consoles` showed 13 and 6 at the two edges. Its 40 timeouts all named only an edge that was down or cut off.
 
+In the fourth, one client's disk was limited to 400 operations per second, so that commits last longer. Power losses ended 112 updates and uninstalls, and `recover` completed 20 of them.
+
 A replacement took 40 to 49 s and delayed the later faults by as much. In the second run the replaced parent therefore returned 22 s after the load, and two planned power losses did not take place.
 
-Not covered: directories, channels and embargoes under a real power loss, a reboot of the kernel (the power loss drops unsynced writes and kills the processes), and the loss of the publisher.
+Not covered: channels and embargoes under a real power loss, a reboot of the kernel (the power loss drops unsynced writes and kills the processes), and the loss of the publisher.

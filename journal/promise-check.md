@@ -290,6 +290,21 @@ Each seed ran once for 45 s on `787e7854`, on 3 cores of a machine with a load a
   Its first version also rejected the file `.rankcast-channels`, in which a fetch with a mirror saves its record.
 - In seed 9404, a fetch had all data after 0.6 s, and committed 3.2 s later without a confirmation: one of two origins was down, the other had just restarted, and one of its two routers was killed meanwhile. The manual states that wait. The limit of 3 s is unchanged.
 
+Later builds, on the same cores:
+
+| Build | Profile and seeds | Commands | Faults | Violations |
+|---|---|---|---|---|
+| About `0106396b` | `components` 9503, `access` 9405 and 9406, `crowd` 9003 | 2,131 | 258 | 1 |
+| The same, but each start of a router or a fetch used release 0.4.0 with a probability of a half | `transfers` 9701 and 9703, `crowd` 9702 | 972 | 291 | 0 |
+| `e165f7ee` | `releases` 9303, `transfers` 9103 | 1,381 | 149 | 0 |
+
+In the two crowds, 90 and 83% of the consoles arrived at a full port. In seed 9503, an `uninstall` was killed between the two renames that probe the file system. It left the empty file `.rankcast-staging-renamed-probe` in the output,
+which `recover` kept and the next fetch removed. The manual describes such temporary entries, so the check was wrong, and `whole_version` of the `releases` profile had the same error. Both now accept that one name
+from a killed command until the next successful fetch.
+
+`test_rolling_upgrade.py` passed 3 of 3 runs in the same period. It upgrades the nodes of release 0.4.0 in turn, under consoles of both releases at full ports.
+`rankcast-testbed check` (simulated) passed 360 fresh seeds from 51000000 and 51001000 on `787e7854`, and 500 from 51002000 on `54cc691f`. A seed takes 1.4 s of CPU.
+
 ### Measurements that the manual no longer has
 
 - Ten updates of 6,000 files lost power on virtual machines, before, during and after their commits. Each left the old version, the new one or the marker, and the same command completed it.
