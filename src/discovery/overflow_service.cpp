@@ -45,7 +45,7 @@ OverflowService::OverflowService(FaceTable& faces, RouterDiscovery& router)
 void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kClient) return;
-  Client& client = clients_[face_id] = {.data_time = now};
+  Client& client = clients_.set_value(face_id, {.data_time = now});
   const Overload overload = router_->load_meter.get_overload();
   // The client cannot judge an offer before it has measured its link.
   std::ignore = make_offers(now, {}, Overload::kNone, face_id, client);
@@ -56,7 +56,7 @@ void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   next_update_time_ = now + kNoticeUpdateInterval;
 }
 
-void OverflowService::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.erase(face_id); }
+void OverflowService::handle_face_down(TimePoint /*now*/, FaceId face_id) { clients_.remove_entry(face_id); }
 
 TimePoint OverflowService::poll(TimePoint now) {
   if (now < next_update_time_) return next_update_time_;
@@ -64,7 +64,7 @@ TimePoint OverflowService::poll(TimePoint now) {
   const PortLoad load = router_->get_port_load();
   RemoteLoad remote_load;
   const double interval_s = to_seconds(now - std::exchange(update_time_, now));
-  for (auto& [face_id, client] : clients_) {
+  clients_.visit_values([&](FaceId face_id, Client& client) {
     if (client.is_remote) {
       const uint64_t total_bytes = count_sent_ip_bytes(*faces_->find_face(face_id));
       const uint64_t sent_bytes = total_bytes - std::exchange(client.sent_bytes, total_bytes);
@@ -80,9 +80,9 @@ TimePoint OverflowService::poll(TimePoint now) {
     send_notice(face_id, client, overload,
                 now >= client.offer_time ? make_offers(now, load, overload, face_id, client)
                                          : std::vector<ReferredRouter>());
-  }
+  });
   router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load);
-  next_update_time_ = clients_.empty() ? kNoDeadline : now + kNoticeUpdateInterval;
+  next_update_time_ = clients_.is_empty() ? kNoDeadline : now + kNoticeUpdateInterval;
   return next_update_time_;
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "discovery/router_discovery.hpp"
-#include "face/face_table.hpp"
+#include "face/face_map.hpp"
 
 namespace rankcast {
 
@@ -38,7 +38,7 @@ class OverflowService final : private FaceListener {
   FaceTable* faces_;
   RouterDiscovery* router_;
   Random random_;
-  std::map<FaceId, Client> clients_;
+  FaceMap<Client> clients_;
   TimePoint update_time_;
   TimePoint next_update_time_ = kNoDeadline;
   uint64_t offer_count_ = 0;

@@ -85,7 +85,7 @@ class FaceTable final : public Node {
   [[nodiscard]] const FaceInfo* find_face(FaceId face_id) const;
   [[nodiscard]] std::vector<FaceId> list_faces() const;
 
-  /// A cache hint for find_face() and get_answer_counts(). See visit_faces().
+  /// A cache hint for find_face() and get_answer_counts(). See FaceMap::visit_faces().
   void prefetch_faces(std::span<const FaceId> face_ids) const;
 
   /// Rises whenever a face is added or removed, or changes its FaceInfo::state.

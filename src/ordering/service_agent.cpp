@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "congestion/path_model.hpp"
-#include "face/face_scan.hpp"
 
 namespace rankcast {
 namespace {
@@ -48,20 +47,21 @@ ServiceAgent::ServiceAgent(FaceTable& faces, PortScheduler& scheduler)
 
 void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
   if (!faces_->find_face(face_id)->is_incoming_client()) return;
-  clients_[face_id] = {};
-  if (faces_->find_face(face_id)->path.is_tcp()) clients_[face_id].tcp_start_time = now;
+  Client& client = clients_.set_value(face_id, {});
+  if (faces_->find_face(face_id)->path.is_tcp()) client.tcp_start_time = now;
   if (next_report_time_ != kNoDeadline) return;
   report_time_ = now;
   next_report_time_ = get_next_report_time(now);
 }
 
 void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) {
-  clients_.erase(face_id);
+  clients_.remove_entry(face_id);
   idle_faces_.erase(face_id);
 }
 
 void ServiceAgent::activate_face(FaceId face_id) {
-  if (idle_faces_.erase(face_id) > 0) clients_[face_id] = {.counts = faces_->get_answer_counts(face_id)};
+  if (idle_faces_.erase(face_id) > 0)
+    clients_.set_value(face_id, {.counts = faces_->get_answer_counts(face_id)});
 }
 
 void ServiceAgent::update_idle_faces() {
@@ -72,26 +72,26 @@ void ServiceAgent::update_idle_faces() {
     if (faces_->get_answer_counts(entry->first).sent_slice_count != entry->second)
       activate_face(entry->first);
   }
-  std::erase_if(clients_, [this](const auto& entry) {
-    const auto& [face_id, client] = entry;
-    if (client.idle_count < kMaxIdleReportCount) return false;
+  std::vector<FaceId> new_idle_ids;
+  clients_.visit_values([&](FaceId face_id, const Client& client) {
+    if (client.idle_count < kMaxIdleReportCount) return;
     idle_faces_[face_id] = client.counts.sent_slice_count;
     faces_->set_send_rate_limit(face_id, INFINITY);
-    return true;
+    new_idle_ids.push_back(face_id);
   });
+  for (const FaceId face_id : new_idle_ids) clients_.remove_entry(face_id);
 }
 
 void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
   activate_face(face_id);
   if (channel != MessageChannel::kService) return;
-  const auto entry = clients_.find(face_id);
+  Client* client = clients_.find_value(face_id);
   const std::optional<ServiceMessage> fields = parse_service_message(message);
   const auto* demand = fields ? std::get_if<ServiceDemand>(&*fields) : nullptr;
-  if (demand == nullptr || entry == clients_.end()) return;
-  Client& client = entry->second;
-  client.demand = demand->remaining_bytes > 0 ? std::optional(*demand) : std::nullopt;
-  client.demand_time = now;
-  client.demand_delivered_count = faces_->get_answer_counts(face_id).delivered_slice_count;
+  if (demand == nullptr || client == nullptr) return;
+  client->demand = demand->remaining_bytes > 0 ? std::optional(*demand) : std::nullopt;
+  client->demand_time = now;
+  client->demand_delivered_count = faces_->get_answer_counts(face_id).delivered_slice_count;
 }
 
 TimePoint ServiceAgent::poll(TimePoint now) {
@@ -99,15 +99,15 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   if (scheduler_->is_updating()) return now + kUpdateRetryInterval;
   update_idle_faces();
   std::vector<FaceReport> reports;
-  reports.reserve(clients_.size());
-  visit_faces(*faces_, clients_,
-              [&](FaceId face_id, Client& client) { reports.push_back(make_report(now, face_id, client)); });
+  reports.reserve(clients_.get_size());
+  clients_.visit_faces(
+      *faces_, [&](FaceId face_id, Client& client) { reports.push_back(make_report(now, face_id, client)); });
   const std::vector<FaceGrant> grants =
       scheduler_->exchange_reports(now, faces_->get_options().worker_index, std::move(reports));
-  for (auto grant = grants.begin(); auto& [face_id, client] : clients_)
-    apply_grant(now, face_id, client, *grant++);
+  auto grant = grants.begin();
+  clients_.visit_values([&](FaceId face_id, Client& client) { apply_grant(now, face_id, client, *grant++); });
   report_time_ = now;
-  next_report_time_ = clients_.empty() && idle_faces_.empty() ? kNoDeadline : get_next_report_time(now);
+  next_report_time_ = clients_.is_empty() && idle_faces_.empty() ? kNoDeadline : get_next_report_time(now);
   return next_report_time_;
 }
 
@@ -130,7 +130,7 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
                     .loss_rate = loss_rate,
                     .is_backlogged = client.backlog_fraction > kMinBacklogFraction,
                     .uses_tcp = faces_->find_face(face_id)->path.is_tcp(),
-                    .cpu_load = clients_.size() < kMinSaturatingFaceCount ? 0 : faces_->get_load()};
+                    .cpu_load = clients_.get_size() < kMinSaturatingFaceCount ? 0 : faces_->get_load()};
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;

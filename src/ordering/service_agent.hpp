@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "face/face_table.hpp"
+#include "face/face_map.hpp"
 #include "ordering/port_scheduler.hpp"
 
 namespace rankcast {
@@ -49,7 +49,7 @@ class ServiceAgent final : private FaceListener {
 
   FaceTable* faces_;
   PortScheduler* scheduler_;
-  std::map<FaceId, Client> clients_;
+  FaceMap<Client> clients_;
 
   // Preloaded consoles can wait in their thousands, so idle faces are in no report. The value is the sent
   // count.
