@@ -13,11 +13,22 @@ constexpr Duration kAbandonedHandshakeDelay = 500ms;
 // With fewer faces, two bursts rarely share a wake-up, so waiting would mostly add jitter.
 constexpr size_t kMinCoalescingFaceCount = 16;
 
+uint64_t derive_hash_seed(const FaceTableOptions& options) {
+  return load_big_endian(compute_hmac(options.random_seed, as_byte_span("face index")).data(),
+                         sizeof(uint64_t));
+}
+
 }  // namespace
+
+FaceRegistry::FaceRegistry(FaceContext& context)
+    : context_(&context),
+      faces_(derive_hash_seed(context.options)),
+      faces_by_local_token_(derive_hash_seed(context.options)) {}
 
 Face& FaceRegistry::add_face(const FaceInfo& info) {
   const FaceId face_id{next_face_id_++};
-  Face& face = *faces_.emplace(face_id, std::make_unique<Face>()).first->second;
+  faces_.add_entry(face_id, std::make_unique<Face>());
+  Face& face = *find_face(face_id);
   face.id = face_id;
   face.info = info;
   ++context_->face_change_count;
@@ -50,19 +61,18 @@ void FaceRegistry::remove_face(Face& face) {
   }
   release_token(face);
   timers_.remove_entry(face.timer);
-  const FaceId face_id = face.id;
-  faces_.erase(face_id);
+  faces_.remove_entry(face.id);
   ++context_->face_change_count;
 }
 
 bool FaceRegistry::assign_token(Face& face, SessionToken token) {
-  if (!faces_by_local_token_.try_emplace(token, &face).second) return false;
+  if (!faces_by_local_token_.add_entry(token, &face)) return false;
   face.local_token = token;
   return true;
 }
 
 void FaceRegistry::release_token(Face& face) {
-  if (face.local_token) faces_by_local_token_.erase(*face.local_token);
+  if (face.local_token) faces_by_local_token_.remove_entry(*face.local_token);
   face.local_token.reset();
   face.tls_exchange.reset();
 }
@@ -154,7 +164,7 @@ bool FaceRegistry::is_token_used(TimePoint now, SessionToken token) {
        retirement_queue_.pop_front()) {
     retired_tokens_.erase(retirement_queue_.front().second);
   }
-  return faces_by_local_token_.contains(token) || retired_tokens_.contains(token);
+  return find_by_local_token(token) != nullptr || retired_tokens_.contains(token);
 }
 
 void FaceRegistry::set_deadline(Face& face, TimePoint deadline) {
@@ -163,7 +173,7 @@ void FaceRegistry::set_deadline(Face& face, TimePoint deadline) {
 
 TimePoint FaceRegistry::get_wake_time(TimePoint now, size_t max_face_count) const {
   TimePoint wake_time = get_next_deadline();
-  if (wake_time <= now || faces_.size() < kMinCoalescingFaceCount) return wake_time;
+  if (wake_time <= now || faces_.get_size() < kMinCoalescingFaceCount) return wake_time;
   TimePoint time_limit = kNoDeadline;
   timers_.visit_entries([&](const auto& timer) {
     if (timer.key.deadline >= time_limit || max_face_count-- == 0) return false;
@@ -172,16 +182,6 @@ TimePoint FaceRegistry::get_wake_time(TimePoint now, size_t max_face_count) cons
     return true;
   });
   return wake_time;
-}
-
-Face* FaceRegistry::find_face(FaceId face_id) const {
-  const auto entry = faces_.find(face_id);
-  return entry == faces_.end() ? nullptr : entry->second.get();
-}
-
-Face* FaceRegistry::find_by_local_token(SessionToken token) const {
-  const auto entry = faces_by_local_token_.find(token);
-  return entry == faces_by_local_token_.end() ? nullptr : entry->second;
 }
 
 Face* FaceRegistry::find_by_reset(SessionToken remote_token, ByteSpan reset) const {
@@ -193,9 +193,7 @@ Face* FaceRegistry::find_by_reset(SessionToken remote_token, ByteSpan reset) con
 }
 
 std::vector<FaceId> FaceRegistry::list_faces() const {
-  std::vector<FaceId> face_ids;
-  face_ids.reserve(faces_.size());
-  for (const auto& [face_id, face] : faces_) face_ids.push_back(face_id);
+  std::vector<FaceId> face_ids = faces_.list_keys();
   std::ranges::sort(face_ids);
   return face_ids;
 }

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "base/address_usage_table.hpp"
 #include "face/client_memory_table.hpp"
 #include "face/deadline_queue.hpp"
+#include "face/face_index.hpp"
 #include "face/secure/tls_exchange.hpp"
 #include "face/session.hpp"
 #include "face/udp/udp_transport.hpp"
@@ -45,7 +45,7 @@ struct Face {
 
 class FaceRegistry {
  public:
-  explicit FaceRegistry(FaceContext& context) : context_(&context) {}
+  explicit FaceRegistry(FaceContext& context);
 
   /// An incoming client requires can_admit_client(). In a full table, it replaces a face of a heavier prefix.
   Face& add_face(const FaceInfo& info);
@@ -85,7 +85,7 @@ class FaceRegistry {
   [[nodiscard]] TimePoint get_next_deadline() const {
     return timers_.is_empty() ? kNoDeadline : timers_.get_first_entry().key.deadline;
   }
-  [[nodiscard]] size_t get_face_count() const { return faces_.size(); }
+  [[nodiscard]] size_t get_face_count() const { return faces_.get_size(); }
   [[nodiscard]] Face& get_next_due_face() const { return *timers_.get_first_entry().value; }
 
   /// Calls `visit_face` for the first `max_face_count` faces that are due at `now`, in their order.
@@ -101,8 +101,10 @@ class FaceRegistry {
   /// so that one wake-up serves them all. A face that is due at `now` does not wait.
   [[nodiscard]] TimePoint get_wake_time(TimePoint now, size_t max_face_count) const;
 
-  [[nodiscard]] Face* find_face(FaceId face_id) const;
-  [[nodiscard]] Face* find_by_local_token(SessionToken token) const;
+  [[nodiscard]] Face* find_face(FaceId face_id) const { return faces_.find_pointer(face_id).get(); }
+  [[nodiscard]] Face* find_by_local_token(SessionToken token) const {
+    return faces_by_local_token_.find_pointer(token);
+  }
 
   /// Returns the face whose session sent the Control packet that `reset` quotes.
   [[nodiscard]] Face* find_by_reset(SessionToken remote_token, ByteSpan reset) const;
@@ -123,8 +125,8 @@ class FaceRegistry {
 
   FaceContext* context_;
   uint64_t next_face_id_ = 1;
-  std::unordered_map<FaceId, std::unique_ptr<Face>> faces_;
-  std::unordered_map<SessionToken, Face*> faces_by_local_token_;
+  FaceIndex<FaceId, std::unique_ptr<Face>> faces_;
+  FaceIndex<SessionToken, Face*> faces_by_local_token_;
   std::map<std::pair<SessionToken, FaceId>, Face*> resettable_faces_;
   DeadlineQueue<Face*> timers_;
   AddressUsageTable<FaceId> client_faces_;
