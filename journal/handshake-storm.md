@@ -1,6 +1,6 @@
 # A storm of handshakes
 
-The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **The first is met with a filter for Hellos, and the second is missed in two of three runs.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
+The goal: 20,000 handshakes per second connect within 0.1 s at p99, and cost running transfers at most 10%. **The first is met with a filter for Hellos, and the second is missed in the storm's worst second.** [An earlier step](router-profile.md#handshakes) removed OpenSSL's lock.
 The busiest router of a release gets a few new consoles per second. After a restart it gets up to 3,300 at once, but those send sparse Hellos.
 
 ## Profile
@@ -42,6 +42,18 @@ What matters is that a worker which falls behind gets three times the copies, an
 
 `HelloSampler` chooses the fraction from the rate of Hellos, and always passes 12,000 per second and worker. That bounds the delay of consoles that reconnect with sparse Hellos.
 It needs no state of the face table, and never drops the Hellos of nodes. The kernel counts its drops as those of a full buffer.
+
+## After the cheaper scans
+
+Three alternating runs on idle Zen 3 cores, without and with `FaceMap` and `FaceIndex`. Transfers have 35.8 Gbit/s before the storm.
+
+| | p99 of the handshakes, s | Transfers over 3 s, Gbit/s | Their worst second |
+|---|---|---|---|
+| Without | 0.076, 0.088, 0.076 | 32.7, 31.2, 34.0 | 29.1, 26.7, 32.0 |
+| With | 0.083, 0.076, 0.075 | 32.0, 32.5, 32.5 | 27.2, 28.8, 29.2 |
+
+They shorten the [pauses](worker-pauses.md#the-tree-of-faces), but do not change the cost: 9 to 11% over 3 s, and 18 to 24% in the worst second.
+A profile of one worker beside transfers had 26% in `sendmmsg`, 16% in `recvmmsg`, 6.5% in OpenSSL and 3% in the growth of the heap. Apart from the transfers' copy, no function had 3%.
 
 ## What stands in the way
 

@@ -67,6 +67,40 @@ core routers and every router's ingest: the core router alone had 11% of the CPU
 We had guessed that the cost is per burst. At this load it is per wake-up, about 80 µs, which is probably also why longer bursts under ordered service saved nothing.
 Neither variant is kept. They would save CPU time only while 80% of it is idle, and the full slack [costs drops](wake-ups.md) behind policers and shallow buffers.
 
+## An edge router of the release
+
+One edge router of `write_release.py full --console-factor 1.055`, alone: 157 consoles of the release's mixture fetch 50 MB through a port of 2.64 Gbit/s. Real processes, on five Zen 5 cores of a machine
+whose other cores were busy. The router needs 8.7 to 10.9 CPU s for 7.8 GB (7 runs, most of them under `perf`), which is 5.8 to 7.2 Gbit/s per core, and the emulator with its consoles 32 to 37 s.
+So the release's 4 Gbit/s per core is not the cost of a full edge router, but a mean with lightly loaded routers and origins. **A router is under a quarter of a run's CPU time.**
+
+At the full port, it sends 267,000 slices per second in 8,700 messages, and sleeps 720 times. One profile, with 1,430 ns per slice beside the roofline's 620:
+
+| Part | Share | ns per slice |
+|---|---|---|
+| Copy from memory, with its prefetch, headers and checksums | 20% | 280 |
+| `sendmmsg` | 19% | 280 |
+| The loopback's receive side | 12% | 175 |
+| Repairs | 8% | 115 |
+| Context switches | 5% | 75 |
+| `recvmmsg` | 4% | 55 |
+| TCP and TLS | 4% | 55 |
+| The protocol and all else; no function has 2% | 28% | 400 |
+
+| Change | By itself | Kept |
+|---|---|---|
+| `FaceIndex`, an open-addressing table, instead of two `std::unordered_map` | The lookups and their callers fell from 0.027-0.032 of the kernel's samples to 0.012-0.013 (3 alternating profiles). That is 0.8% of the router, and below the noise of its CPU time | Yes |
+| [`FaceMap`](worker-pauses.md#the-tree-of-faces) | Tree traversal fell from 0.004 of the kernel's samples to 0.002, or by 0.1% | Yes, for the pauses |
+| A source slice prepares no `CombinationBatch` | Two routers on one core at once: 1.07, 1.005, 1.004 and 0.985 times the rate. In the profile, the samples moved to `memmove` | No |
+| The GFNI kernel prefetches its next tile, or the whole stripe | One repair from memory: 2.4-2.5 and 2.2-2.3 Gbit/s, against 2.4-2.5. From the cache, 14 and 23% slower (3 runs) | No |
+| The AVX2 kernel prefetches 8 slots ahead, or the start of each slot | Within 0.2 Gbit/s of the unchanged kernel, which shared its core (3 runs) | No |
+
+We had guessed that the copy and the repairs wait for memory latency, which a prefetch can hide. They wait for bandwidth: a repair reads 37 KB in 3.9 µs, and that is the 10 GB/s that one core of this machine gets.
+
+A client can select its token and its face ID among many handshakes. With linear probing it would only have to hit a range of slots to slow down everyone's lookups, so `FaceIndex` hashes with a secret seed.
+
+**What stands in the way.** Nothing that keeps the packets and their times the same is worth more than 1%. The larger steps change the design:
+[resending a lost segment](slice-coding.md#cost) instead of a combination gained 9%, and a [fixed tick](crowd-bursts.md#options) for all faces harms those behind a policer.
+
 ## TCP
 
 12 rate-limited TCP consoles of 412 took 27% of the profile. `SliceRateLimiter` released single slices, each with its own wake-up, TLS record, segment and

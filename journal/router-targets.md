@@ -1,6 +1,32 @@
 # One router against its targets
 
 The targets are those of the [next release](next-target.md): 3,300 consoles, 40 Gbit/s and 8 cores. Figures are from `bench/router/run` on real processes and loopback, with system time, and every slice compared.
+
+## Three runs of each target
+
+An idle virtual machine with 32 Zen 3 cores, 3 GB of content, and the router of `FACEINDEX`. The port has 44 Gbit/s, of which headers and loss leave 40.8.
+
+| Target | Measured | Verdict |
+|---|---|---|
+| 40 Gbit/s to 3,300 consoles, 3% over TCP, at 1.10 bytes per byte | 40.5, 40.7, 40.7 at 1.078 to 1.082 | Met |
+| ... with three patches, half of them on disk | 40.2, 38.7, 40.0 at 1.077 to 1.086; 6.8, 8.0 and 6.4 per core | Missed by up to 3%, in two runs |
+| ... 10 to 15 s after a crash and restart with an empty cache | 39.7, 39.7, 39.1 at 1.077 to 1.088; 35.9 in the worst second | Missed by 1 to 2% |
+| 8 Gbit/s per core from memory | 10.8, 10.7, 10.5 | Met |
+| Twice nginx per CPU | 7.9, 9.5, 8.3 against 4.1, 4.3, 4.1: **1.92, 2.19 and 1.99 times** | At the limit; met in one run |
+| The limit of one process with 16 cores | 117, 102, 118, at 6.6 to 7.7 per core | A lower bound: the generator was late with 8 to 16% of its packets, and 73 to 571 of 6,600 consoles saw a silent router |
+| 90% of the peak at 3 times the CPU capacity, at 1.12 | With 251 Gbit/s offered: 54.1, 76.0, 72.4 at 1.080. With 106 offered, directly after each: 54.9, 65.7, 74.1 | 0.99, 1.16 and 0.98 of the lighter load. But the first run has only 71% of the best one |
+| ... with 30,000 faces | 70.1, 65.1, 61.5 at 1.079, with no silent face | 92, 86 and 81% of the best rate, 76.0. Missed in two runs |
+| 20,000 handshakes per second within 0.1 s at p99 | 0.083, 0.076, 0.075 s | Met |
+| ... cost running transfers at most 10% | 9 to 11% over 3 s, and 18 to 24% in the worst second | [Missed](handshake-storm.md#what-stands-in-the-way) |
+| A parent sends 40 Gbit/s to 20 children | 66.4, 63.2, 66.1, over lossless links | Met |
+| No pause over 10 ms | None in any run above, except 9, 2 and 6 in 5 s with 30,000 faces, and 1 in each storm | [Missed](worker-pauses.md#the-tree-of-faces) in those two cases |
+| A CPU quota sizes the threads, and is reported as the limit | [Not measured again](#the-quota) | |
+| The profile beside the roofline | [router-profile.md](router-profile.md#an-edge-router-of-the-release) | |
+
+A saturated router's rate per core varied from 7.0 to 9.8 Gbit/s between equal runs, so this machine cannot resolve the limit of 90%.
+
+## Earlier single runs
+
 Two idle virtual machines with 32 AMD EPYC cores without GFNI ran them: A had `5b8efa68` and 3 GB of content, and B had `62beab6e` and 1.5 GB. B was about 15% slower per core. **Each figure is one run unless it lists several.**
 
 | Target | Measured | Verdict |
