@@ -4,7 +4,7 @@ The targets are those of the [next release](next-target.md): 3,300 consoles, 40 
 
 ## Three runs of each target
 
-An idle virtual machine with 32 Zen 3 cores, 3 GB of content, and the router of `FACEINDEX`. The port has 44 Gbit/s, of which headers and loss leave 40.8.
+An idle virtual machine with 32 Zen 3 cores, 3 GB of content, and the router of `4030549e` with `FaceMap` and `FaceIndex`. The port has 44 Gbit/s, of which headers and loss leave 40.8.
 
 | Target | Measured | Verdict |
 |---|---|---|
