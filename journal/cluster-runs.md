@@ -135,6 +135,9 @@ The partitioned region has 0.9, because its caches serve while the fair time ass
 
 ### Beside aria2c
 
+The setup has an MTU of 1500, four servers, one machine for both origins, and three sites with 100 clients on two machines each. Each site has a link of 200 Mbit/s. The round trips are 20, 40 and 80 ms, with 1, 3 and 6% loss.
+In a round with faults, the first server runs with `--outage 10 20`. The network limits the second server to 15 Mbit/s from 10 to 30 s, and cuts the second site off from 15 to 20 s.
+
 One run of each round at `52cfde1`, with 300 clients. Traffic crosses tunnels that use the machines' own cores, which dominates the machines' CPU time. No fetch failed.
 
 | Round | Slowest of each site, s | Jain index of each site | Bytes sent per byte | CPU s of the server processes / machines |
@@ -192,3 +195,51 @@ Questions that 32 cores cannot answer, written before the runs:
 
 1. Which split of a machine's 8 cores between the emulator and the routers has the least lag at the full run's load per machine? 16 machines with 4 zones answer it.
 2. Do discovery, ordering and overflow hold with 80,000 consoles, 568 routers and 4 origins, with faults at the peak? The largest ordered run so far had a tenth of the nodes.
+
+## Preparing the run with all nodes
+
+It could run only once, at 34 core-hours per minute. So we first checked what grows with 256 shards, on real processes on one machine.
+
+| Question | Finding | Change |
+|---|---|---|
+| Does the planned patch of 600 MB fit 400 core-hours? | No. Its limit is 417 s, and starting the machines and shards and collecting the reports take about 360 s | 420 MB, with a limit of 291 s, and `--timeout` |
+| What does a shard need to start? | 8 s and 1.6 GB, plus the patch per router | None |
+| Do the reports fit one transfer of 256 kB per machine? | No; up to about 330 kB | Times are rounded to 0.1 ms, which saves about a sixth, and there are two transfers |
+| What does the merge cost? | 21 s and 1.5 GB for 80,128 consoles without records; 2.7 s for a trial's 5,332 | None |
+| What if one machine is lost? | There was no report at all | `merge --allow-missing` |
+| Can parents feed 480 cold routers? | In the trials, a parent of 21 sent up to 1.5 Gbit/s, and the caches of half of the routers were full after 22 to 27 s | `all-nodes` has 120 backbone routers instead of 53, which also makes 600 in all |
+
+### Trials
+
+Each ran once, on real processes on 16 shared virtual machines with 8 cores: 4 zones, 240 MB, and the load per machine of the whole. The limits are 164 s for the last console and 52.5 s for the mean. All were invalid.
+
+| Trial | Consoles | Steal | Unfinished at 230 s | p99 lag | Lost between machines | Mean / ordered | p99 / pooled fair |
+|---|---|---|---|---|---|---|---|
+| a: 5 emulator threads, 1 per router | 5,008 | 10% | 294 | 128 ms | 1.5% | 1.22 to 1.30 in three zones | |
+| b: 6 and 2, on the same machines | 5,008 | 10% | 248 | 143 ms | 1.3% | | |
+| c: other machines, ordered by `measure`; fewer frames | 5,332 | 3% | 0 | 17 ms | 0.6% | 1.20 | 1.43 |
+
+**One slow machine.** All unfinished fetches of a and b ran on one machine, which had 424 consoles. It lost 35% of its time to steal from the first second, and needed 1.55 times the CPU time per byte of another.
+It reached 3.8 Gbit/s, and then fell to about 2, with a second of lag. Two machines with 27% of steal and 300 consoles finished in time. We had guessed that more threads would help; they only cost 8% more CPU time.
+
+So `run_release.py measure` now runs 8 s of the real workload on each machine, the fastest get the busiest shards, and the slowest 16 of 256 get none. Trial c had no slow machine (0.89 to 1.38 Gbit/s per core), so it does not show what that gains.
+
+**An overloaded emulator should only be slow, but it collapses.** One thread that is offered 6.5 Gbit/s reproduces it: it peaks at 4, and then falls, because the waiting packets leave the CPU's caches and fragment the heap.
+Consoles see their packets at the modelled times, so congestion control does not react. We tried to give it back pressure, on a busy machine, for 60 s each:
+
+| Variant | Gbit/s in the last 25 s, per run | p99 lag, s | Kept |
+|---|---|---|---|
+| None | 2.3, 2.3 | 2.4, 1.6 | |
+| A console sees any lag above 10 ms as delay | 2.5, 2.3 | 0.7, 0.8 | No |
+| ... above 50 ms | 2.1, 2.1 | 1.1, 0.9 | No |
+| One read per socket and tick | 2.4 | 7.5 | No |
+| Both, with 20 ms | 2.1 | 9.7 | No |
+
+None raised the rate. Lowering the emulated ports' rates while a thread lags might, but overflow would then bring the same bytes through the tunnel. It was not tried.
+
+**The network between the machines.** The busiest shard lagged by 100 ms and lost 4 to 8% of its packets even on a good machine with 40% idle time. All of that loss was in the tunnel, through which it received about 1.5 Gbit/s of overflow.
+
+- Our first guess was the rate of frames, because 15,600 datagrams per second had shown the same delay and loss ([above](#placement)). One thread now sends all packets to a shard, and a packet waits for half of its remaining delay instead of a quarter.
+  In trial c that shard sent only 1,000 to 2,000 frames per second, and still lost 8%. The change was not measured alone.
+- The tunnel carried about 20 GB more than the links that cross, which is twice what it lost. A receiver requests a lost frame three times, 25 ms apart, so behind a queue of 100 ms all three were answered, and the repeats kept the queue full.
+  It now requests nothing if the frame that reveals the gap was delayed by 25 ms.
