@@ -1,10 +1,14 @@
 """The command lines of rankcast-testbed simulate and check."""
 import json
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
 from harness.processes import RANKCAST, TIMEOUT_S
+
+SOURCE_DIRECTORY = Path(__file__).parents[2]
 
 
 def run_testbed(*arguments):
@@ -49,3 +53,20 @@ def test_limits_prints_the_times_that_a_report_has(scenario_text, tmp_path):
     expected_s = json.loads((tmp_path / "report.json").read_text())["limits"]["ordered_mean_s"]
     means = dict(line.split()[:2] for line in run_testbed("limits", path).stdout.splitlines())
     assert float(means["ordered_time_s"]) == pytest.approx(expected_s, rel=1e-3)
+
+
+def test_generated_release_runs_with_zones(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_bytes(subprocess.check_output(
+        [sys.executable, SOURCE_DIRECTORY / "bench/links/write_release.py", "32-cores", "--zones", "2",
+         "--console-factor", "0.004", "--time-factor", "0.001", "--without-limits"]))
+    result = run_testbed("simulate", path, "--payload", "included", "--report", tmp_path / "report.json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert sum(node["counters"].get("rankcast_redirects_sent_total", 0) for node in report["nodes"]) > 0
+    assert report["metrics"]["metered_byte_ratio"]["max"] > 0
+
+
+def test_clients_of_a_lost_region_meet_the_criteria():
+    result = run_testbed("simulate", SOURCE_DIRECTORY / "scenarios/lost-region.toml")
+    assert result.returncode == 0, result.stdout + result.stderr
