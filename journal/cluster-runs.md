@@ -243,3 +243,10 @@ None raised the rate. Lowering the emulated ports' rates while a thread lags mig
   In trial c that shard sent only 1,000 to 2,000 frames per second, and still lost 8%. The change was not measured alone.
 - The tunnel carried about 20 GB more than the links that cross, which is twice what it lost. A receiver requests a lost frame three times, 25 ms apart, so behind a queue of 100 ms all three were answered, and the repeats kept the queue full.
   It now requests nothing if the frame that reveals the gap was delayed by 25 ms.
+
+## How packets cross between machines
+
+A packet crosses between machines once: an egress link runs with its router, a link between nodes with its sender, and any other link with its clients.
+
+The least recent transit time between two machines adds to the links between them. A packet waits for half of its remaining delay to share a frame with others. The rest absorbs
+jitter and the repetition of lost frames, and any more counts as lag. A frame that three requests do not repair, or that a queue of over 25 ms has dropped, counts as unintended drops. The limits of a valid run apply to all packets together, and the summary also counts the shards that exceed them.
