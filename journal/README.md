@@ -21,6 +21,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Announcements and referrals](discovery.md)
 - [A public address of each IP version](second-address.md)
 - [Failover, backup paths, budgets and the rate limit](client-paths.md)
+- [The thresholds of a path in 0.5.0](path-constants.md)
 - [Path scheduling and the end of a fetch](path-scheduling.md)
 - [One deadline per Interest](interest-deadlines.md)
 - [The client's window on long, fast paths](client-window.md)
@@ -67,6 +68,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Frames that arrive in any order](unordered-frames.md)
 - [Taking a generation from the neighbor that has it](neighbor-caches.md)
 - [Crowds behind small caches, with ordered service](scarce-crowds.md)
+- [Scarce uplinks and caches: goals and results](scarcity-results.md)
 - [Answer policy, and where coding gains](answer-policy.md)
 - [How far a partial subspace travels](partial-rank.md)
 - [Which parent a router asks for a generation](parent-affinity.md)

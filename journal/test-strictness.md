@@ -104,7 +104,7 @@ A model that wrote none of the changes read each removed or changed line of an e
 
 | Test | Change | Verdict |
 |---|---|---|
-| `ordered_origin_answers_time_out_expedited_miss` | An expected failure again, after 1 to 3 of its 600 timings had failed | **Weaker.** The seed and limits are the same, and [the fault](bugs/transfers/ordered-origin-answers-time-out-expedited-miss.md) is not fixed. CI now accepts any number of violations of any kind in the sweep. It should accept only a few timeouts |
+| `ordered_origin_answers_time_out_expedited_miss` | An expected failure again, after 1 to 3 of its 600 timings had failed | **Weaker.** The seed and limits are the same, and [the fault](bugs/transfers/ordered-origin-answers-time-out-expedited-miss.md) is not fixed. CI now accepts any number of violations of any kind in the sweep. It should accept only a few timeouts. **Restored** since: the fault is fixed, and no violation is accepted |
 | `test_run_has_router_limits_added_loss...` | After one failure, its disk tier and that assertion moved to `test_run_has_a_disk_tier`, with one router | **Weaker.** The size limit is the same, but the disk tier no longer runs beside added loss and an egress limit. The original test can keep the tier without the assertion. The cause, a console that prefers the other router, is plausible, but 30 runs did not reproduce it |
 | `test_package.py` | 900 s instead of 120 s for `scripts/package`, `scripts/demo` and `lintian`, after two timeouts on an overloaded machine | **Weaker in time only.** The assertions are the same, and a hang still fails. But the 120 s also limited the demo's fetch of 5 MB; a separate build before it would restore that. The launchers now also fetch from a mirror |
 | `PlacementTest.EqualPortsGiveShards...` | Replaced when [its placement was removed](cluster-runs.md#placement) | Intended, and exact for 4 shards. **Weaker** for 2 and 6 shards, where it no longer checks that a shared link is on its clients' shard |
