@@ -89,3 +89,26 @@ while they queued 9 s of requests there, and their other router had been scarce 
 With the three bold changes, the 200 graphs have a mean of 83.7%, a median of 85.6%, a p90 of 72.5% and a worst graph of 53%. We tuned on 140 of them.
 
 In the worst graph, seed 170, the min-cut leads down to an edge and up again to another parent. That edge fetches only what somebody requests from it, so only [reading ahead](#reading-ahead) helps.
+
+## Peer groups
+
+The use of neighbors' caches was a regression for peer groups, which a comparison of the backbone cases with 0.4.0 found; the cases passed, because their limits on copies are loose or absent.
+A member took a generation from its scarce parent's cache, while the owner fetched it too. We had suspected eviction and the scattered reads of consoles, and changed one rule at a time.
+
+| A ring of four edges with an uplink outage, seeds 3 and 4 | Copies that enter the ring |
+|---|---|
+| 0.4.0 | 1.18, 1.13 |
+| Before | 1.35, 1.30 |
+| A group's caches count together for scarcity | 1.34, 1.29 |
+| Readers protect what they have just passed, as in 0.4.0 | 1.31, 1.36 |
+| No use of neighbors' caches | 1.12, 1.15 |
+
+On seeds 1 to 3, exempting every member had 1.11 to 1.15, exempting only the parents' caches 1.13 to 1.15, and **exempting the members that do not own the generation** 1.11 to 1.13.
+
+| Copies that enter the ring | Before | After |
+|---|---|---|
+| The same ring, seeds 5 and 6 | 1.28, 1.32 | 1.13, 1.09 |
+| Four edges that cache 35% each, 32 consoles and 300 MB, seeds 5 and 6 | 1.95, 1.93 | 1.06, 1.06 |
+| Real processes: that ring with 12 consoles and 80 MB, seeds 1 to 3 | 1.44, 1.41, 1.16 | 1.06, 1.07, 1.07 |
+
+Old and new processes ran at the same time on three cores of a busy machine, and all runs were valid. The stretch did not change. The test is `MembersDoNotBypassTheOwnerForTheCacheOfAScarceParent`.

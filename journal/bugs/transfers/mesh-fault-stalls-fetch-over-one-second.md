@@ -21,3 +21,5 @@ The first would trade a short delay for a wrong version. The second would raise 
 No rule of the consumer can close these gaps: in the first three it has nothing left to request, and in the last it has no session. After later changes, two of the four seeds still fail, with 1.37 and 2.15 s; we did not trace them again.
 
 With the present request order, seed 1517 passes, and the first three have gaps of 1.07, 1.31 and 1.22 s.
+
+At the end of 0.5.0, seeds 97 and 985 have gaps of 1.57 and 1.42 s, and the other two pass.

@@ -42,8 +42,8 @@ Each row adds to the one before. Runs from the second row on ended after 14 s.
 | **The same, but the outage's packets count as lost** | 521 | 6.37 | 8.9 | 10.2 |
 
 1. **Both timeouts were a collapse of the rate, not the order.** An inbound outage of 0.7 s began during the overshoot of a start-up. Under heavy loss, the controller limits its rate to the received packets
-   per time, and the sample with the outage had 1 to 3 packets in 1.5 s. The rate fell from about 600 to 3 packets/s, on a link of 180, and needed 6 to 8 s to recover. A sample with a spacing above 1/3 s, that of the minimum rate, no longer sets that limit.
-   We first blamed the transport, which reports the end of an outage after it has passed the first Data packet to the controller. Reporting it earlier left the traced collapse: the face had never counted as silent.
+   per time, and the sample with the outage had 1 to 3 packets in 1.5 s. The rate fell from over 500 to 3 packets/s, on a link of 180, and needed 6 to 8 s to recover. A sample with a spacing above 1/3 s, that of the minimum rate, no longer sets that limit.
+   We first blamed the transport, which reports the end of an outage after it has passed the first Data packet to the controller. Reporting it earlier left the collapse in the one timing that we ran again, where the face had not counted as silent.
    Ignoring the lost packets as well gained little, and would hide the tail drops of a path with a round trip above 1/3 s.
 2. **The origin answered in order,** as we had guessed at first, and that set the median. An expedited Interest is now queued as if it had arrived 8 Interests earlier. An absolute priority would starve a request that is expedited
    after it was sent, because only its reservation carries the flag. We tried no other offset. Behind a saturated parent with 30 consoles, whose fair gap is 11 s, the longest gaps of three seeds were 15.5 to 21.0 s without it, and 14.8 to 16.8 s with it.
