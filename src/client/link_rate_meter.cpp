@@ -23,6 +23,7 @@ void LinkRateMeter::add_sample(const EndpointTable& table) {
   // A slow port, or fair queueing at one, spreads the bursts of all its faces, and hides their links.
   rate_pps_ =
       std::max(compute_rate_pps(), endpoint->face.is_in_group || endpoint->is_overloaded() ? rate_pps_ : 0);
+  max_rate_pps_ = std::max(link.private_share_pps * (1 - link.loss_rate), table.get_goodput_pps());
 }
 
 double LinkRateMeter::compute_rate_pps() const {

@@ -13,7 +13,7 @@ class LinkRateMeter {
   void add_sample(const EndpointTable& table);
 
   /// Returns slices per second, or 0 while there are too few samples.
-  [[nodiscard]] double get_rate_pps() const { return rate_pps_; }
+  [[nodiscard]] double get_rate_pps() const { return std::min(rate_pps_, max_rate_pps_); }
 
  private:
   struct Sample {
@@ -25,6 +25,7 @@ class LinkRateMeter {
 
   std::deque<Sample> samples_;
   double rate_pps_ = 0;
+  double max_rate_pps_ = INFINITY;  ///< Beside TCP flows, the path can use only its share of the link.
   TimePoint progress_time_ = TimePoint::min();
 };
 

@@ -114,6 +114,9 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
     if (has_competitor_) rate_pps_ = std::max(model.rate_pps, std::min(first_rate_pps, fair_rate_pps));
   }
   rate_pps_ = std::max(rate_pps_, 1.0);
+  private_share_pps_ = has_competitor_ && is_alone(model) && model.reserve_delay_s == 0
+                           ? fair_rate_pps * model.get_goodput_pps() / model.get_own_goodput_pps()
+                           : INFINITY;
 }
 
 }  // namespace rankcast

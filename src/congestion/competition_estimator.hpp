@@ -23,6 +23,10 @@ class CompetitionEstimator {
   /// has shown one.
   [[nodiscard]] double get_max_rate_pps(const PathModel& model) const;
 
+  /// Returns the rate that TCP leaves to this flow on a link without other probing flows, or infinity. The
+  /// sender cannot raise it by serving fewer faces.
+  [[nodiscard]] double get_private_share_pps() const { return private_share_pps_; }
+
  private:
   /// Returns whether no other probing flow seems to share the bottleneck.
   [[nodiscard]] bool is_alone(const PathModel& model) const;
@@ -36,6 +40,7 @@ class CompetitionEstimator {
   double evidence_ = 0;              ///< The fraction of the recent probes that showed a competitor.
   double mean_share_ = 0;            ///< The fraction of the link that all probing flows use.
   double rate_pps_ = 0;
+  double private_share_pps_ = INFINITY;
 };
 
 }  // namespace rankcast
