@@ -114,9 +114,10 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
     if (has_competitor_) rate_pps_ = std::max(model.rate_pps, std::min(first_rate_pps, fair_rate_pps));
   }
   rate_pps_ = std::max(rate_pps_, 1.0);
-  private_share_pps_ = has_competitor_ && is_alone(model) && model.reserve_delay_s == 0
-                           ? fair_rate_pps * model.get_goodput_pps() / model.get_own_goodput_pps()
-                           : INFINITY;
+  // `has_competitor_` outlasts its evidence by several periods, also after a false detection at a full port.
+  const bool is_share_private = evidence_ > kEntryEvidence && is_alone(model) && model.reserve_delay_s == 0;
+  private_share_pps_ =
+      is_share_private ? fair_rate_pps * model.get_goodput_pps() / model.get_own_goodput_pps() : INFINITY;
 }
 
 }  // namespace rankcast

@@ -83,6 +83,35 @@ SEEDED_TEST(OrderedServiceTest, OrdersOnAHostThatStalls) {
   EXPECT_LT(get_mean_time_s(run), 27.5);
 }
 
+SEEDED_TEST(OrderedServiceTest, ConsolesBesideTcpOnPrivateLinksDoNotWait) {
+  // Each console can use less than half of its link. If it declares the whole link, the port seems full.
+  const SimulatedRun run = simulate_text(fmt::format(R"(schema_version = 1
+seed = {}
+node_groups = [{{name = "origin", role = "origin", count = 1}}, {{name = "edge", role = "router", count = 1}}]
+links = [{{downstream = "edge", upstream = "origin", link_class = "backbone"}}]
+content = [{{name = "patch", size_bytes = 120_000_000}}]
+[[client_groups]]
+name = "console"
+content = "patch"
+count = 4
+arrival = {{end_s = 2}}
+interfaces = [{{router_group = "edge", link_class = "home"}}]
+[link_classes]
+backbone = {{downlink_mbps = 1000, uplink_mbps = 1000, rtt_ms = 10}}
+[link_classes.home]
+downlink_mbps = 40
+uplink_mbps = 10
+rtt_ms = 30
+buffer_ms = 60
+tcp_flow_count = 1
+tcp_algorithm = "bbr"
+)",
+                                                     get_test_seed()),
+                                         {.payload_mode = PayloadMode::kOmitted});
+  assert_fetches_succeed(run, "fair_stretch");
+  EXPECT_LT(run.get_metric("fair_stretch"), 1.5);
+}
+
 SEEDED_TEST(OrderedServiceTest, WaitingConsolesNoticeADeadRouter) {
   const SimulatedRun run = simulate_crowd({.run = "unavailable_timeout_s = 5",
                                            .faults = R"({action = "crash", group = "edge", at_s = 12})",
