@@ -64,3 +64,52 @@ On 2,000 new seeds, the final code exceeded 2 in 24, 29 and 137 of 16,000 runs, 
 
 The independent promise check found that the uplink estimate had no bound. Four handshake packets that left a queue 200 ms
 apart delayed every later reply, and a healthy peer was declared silent in 4 of 4 runs. Replies now wait at most 50 ms.
+
+## The rules of 0.5.0 in detail
+
+The manual omits most of these constants, which only the code needs.
+
+### Timers
+
+A minimal client needs only to repeat its Hello, feedback, acknowledgements and chunks, to answer path challenges, and to
+send a packet before the expiry. The other rules make recovery fast.
+
+| Event | Rule |
+|---|---|
+| Acknowledgement | Within 2 ms, or within 40 ms while Data flows |
+| Retransmission | After about one RTT without an acknowledgement. While no Data flows, it starts a [series](#repeats). A client that ignores 32 of them, although it responds, gets two per second, and its own chunks are dropped until it acknowledges one |
+| Feedback | About once per 24 Data packets, at least every 250 ms, and at once after a large change of the pacing rate. After 10,000 packets, the interval doubles up to 12 ms, and again for a busy sender. Interests for such a sender wait for the next feedback |
+| Tail loss | A sender that runs out of queued slices or of credit starts a series. It then pings once per RTT until all packets are reported |
+| Ping | After 100 ms without a response, if the sender has requests. Without requests, a node waits 200 ms, and a client a fifth of the idle timeout, at most 15 s |
+| Silence | After 32 unanswered pings, or 12 on a client, the demand moves to other faces. Pings continue about every 60 ms |
+| Expiry | A responder ends a client's session after its idle timeout. Other sessions end after 10 s of silence |
+
+A client must not raise its packet rate during an outage. Once it has received Data for 2 s, its faces without Data therefore share one limit: the rate at
+which it has sent feedback, with a burst of 0.2 s. That limit delays the timers above. For the first 2 s of a new session, it also applies to any
+feedback beyond one per 24 Data packets.
+
+### Repeats
+
+The loss of some packets would cost a timeout, so a sender repeats them without waiting for one.
+
+**Hellos.** An initiator sends three copies at once. Each further one follows after 2 ms plus a quarter of the elapsed time, and at most about 60 ms.
+On its first connection, a client sends one every 1.5 ms for the first 110 ms, and counts the elapsed time from then. The interval grows to about 300 ms after 4 s, or after 10 s of a reconnection.
+Each attempt then has three copies if the face has lost Data.
+
+**Chunks.** Small chunks and acknowledgements travel in three consecutive packets. After a retransmission, a small chunk is in every packet.
+So is a large one after 8 attempts, which makes the face silent on a path that drops packets of its size.
+
+**Control packets.** A *series* repeats a Control packet until the neighbor confirms it. It has up to 8 packets within half an RTT, or up to 48 if the session
+has lost a packet in the last 60 s. After such a loss, the feedback of a client's first session is also a series, until the session has had 128 Data packets.
+A sender that still waits at its first credit one RTT after it was raised counts as such a loss.
+On the sessions of a busy sender, periodic reports and notices start no series.
+A slow or congested link increases the intervals between repeats, and delays replies. Packets beyond the third need a budget:
+
+| Session | Budget in packets |
+|---|---|
+| A client's first session | 128, during the first 2 s of each fetch. Three times as many after a loss |
+| A client that has reconnected | None, because all clients of a restarted router reconnect at once |
+| Between nodes | 128, refilled at 100 per second |
+| Any | At least 9 after each of the first two consecutive timeouts |
+
+A responder that receives more than 128 client Hellos in 25 ms answers each token only once in that interval. In its first 512 slices to a client, it adds 8 to 12 spare slices per repaired stripe once 5 consecutive slices have been lost.

@@ -157,3 +157,71 @@ A stream at the link's rate and delay would bypass shared queues, loss, MTU faul
 segments through the same links, with time-based retransmission and a BBR-like rate, in about 400 lines. A marker byte tells
 segments from datagrams, so queues, hops and shard tunnels needed no change. The emulator joins each modelled connection to a real
 TLS connection at both ends. `bench/peers` measures the kernel's TCP.
+
+## The rules of 0.5.0 in detail
+
+The manual omits these constants, which only the code needs.
+
+The TCP endpoint of each router is one more endpoint in a path's [router selection](../docs/fetching.md), ranked below UDP. Each path
+decides by itself, so one fetch can use both transports. `fetch --json` shows the last `transport` of each path.
+
+| UDP | The path changes to TCP | It returns |
+|---|---|---|
+| Is blocked, or loses all Data packets | After 0.4 s without progress | It tries UDP about every 4 s, and leaves TCP when UDP delivers |
+| Has a session, but loses larger Control packets | After 3 s | The same |
+| Is policed or shaped | After a TCP probe, which starts about 2 s after the start or after a fall below 45% | It tries UDP about every 5 s, and leaves TCP when UDP replaces it |
+
+If UDP has delivered and then its routers go silent, an outage is more likely than a new filter. For 10 s, the path then opens one
+connection at a time, for 1 to 3 s each. A new UDP session ends the attempt.
+
+Handshakes have a budget, so that they cannot fill the port of a slow crowd. A client starts with 4 connections that a router accepts, and earns one per 40 slices over UDP or 10 over TCP, up to 16. While it has none:
+
+- A connection follows an accepted one only after 1 s, or after 7 s beside a UDP session.
+- A stalled TCP session sends one Ping per second, and is silent after about 4 s.
+- A path stays with UDP that has delivered within 20 s, and skips the first renewal of its sessions if it has had one over UDP.
+
+A **TCP probe** is a [probe](../docs/fetching.md#choosing-routers) of the TCP endpoint of the router in use. TCP replaces UDP if the total reaches 2.2 times the
+earlier goodput while UDP keeps 70% of it. A path whose UDP queues far below the link's rate gives up as soon as TCP waits in the same queue, because its
+link is shared. On a lossy link, that can miss a mild shaper that passes whole bursts. The probe is repeated once per minute, and a promising one also once after 2 s.
+A path whose face is in a [group](../docs/congestion-control.md#groups) does not probe. Without a policer or a sharp
+slowdown, a fetch does not probe if it would end within 15 s anyway, or within up to 60 s on a link below 4 Mbit/s.
+
+The return is an ordinary probe and handover. A probe whose bursts still show the shaper ends without a handover. If UDP meets neither a policer nor a
+longer queue than TCP, the path returns even at a lower goodput, because that is its share of the link. UDP behind a policer of its own must reach TCP's goodput.
+Each further fallback of the same path doubles the time
+until the first attempt, from 4 s up to 17 minutes.
+
+Over TCP, the router's kernel repairs losses and controls congestion. A lost segment delays all later slices of its path, so
+small fetches take longer than over UDP. [performance.md](../docs/performance.md#without-udp) has the figures.
+
+Random loss can end the start-up of the kernel's BBR far below the rate of the link. The router repeats that start-up up to three times per
+connection, if over 2% of the segments were retransmitted and no queue has formed.
+
+### Sharing a link
+
+The kernel's BBR fills the queue, and would take several shares from consoles that keep it short. While its link is full, a TCP face
+therefore runs the [controller of the UDP faces](../docs/congestion-control.md), and the router paces its slices before they enter the kernel.
+
+That controller needs delays, but on a fast, lossy link almost every slice waits for the retransmission of an earlier one. A face above about
+1 Mbit/s thus opens a second connection, on which the router sends only timestamps. They take about 40 kbit/s. A slower face measures its slices.
+
+| Condition | The rate is set by |
+|---|---|
+| No face of the router's worker has reported a shared link | The kernel. There is no second connection |
+| Two plateaus in a row have no queue | The kernel, within a limit that rises quickly, until a plateau has a queue. That lasts at least 2 s, and up to 30 s if it recurs |
+| Slices arrive for 1 s without a delay sample | The kernel |
+| Otherwise | The controller, within the kernel's limit |
+
+A TCP face sees no losses, so behind a policer or a very short buffer only the kernel limits it.
+
+### Connections
+
+- A minimal client sends a Ping each second. `rankcast` also sends one every 50 ms while slices arrive. It moves its demand
+  after about 0.7 s of silence, and reconnects 2 s later.
+- `rankcast` races connections, because a kernel repeats a lost SYN only after 1 s. It opens one every 0.25 s, and keeps at most 16
+  per router and path. After 10 s of that, and for 1.75 s after a Refusal, it opens two every 1.75 s. The third connection, and one every
+  1.75 s after it, announces a maximum segment size of 536 bytes. On a path that drops large segments, only these receive the
+  padding and the Hello.
+- A loss burst lasts for a number of packets, and kernels back off. If no router of a path responds and UDP has not worked, a client on Linux therefore sends
+  40 *SYN probes* per second, from 1 s after the stall and for 10 s. A probe is a connection that is closed at once, so only the router's kernel answers it.
+  The probes share 24 source ports. They count against a byte budget, and stop when less than 880 kB of it remain.
