@@ -32,6 +32,11 @@ constexpr double kEvidenceMemory = 0.7;
 constexpr double kEntryEvidence = 0.6;
 constexpr double kExitEvidence = 0.073;
 
+// A private share needs four probes, and ends after three without a competitor. A false detection at a full
+// port would understate the console's demand (journal/tcp-competition.md).
+constexpr double kPrivateEntryEvidence = 0.75;
+constexpr double kPrivateExitEvidence = 0.4;
+
 // A face that is alone and has fallen below this part of its link needs two probes instead of three.
 constexpr double kStarvedShare = 0.33;
 constexpr double kStarvedEntryEvidence = 0.5;
@@ -114,8 +119,8 @@ void CompetitionEstimator::add_probe(const ProbeResult& probe, double residual_d
     if (has_competitor_) rate_pps_ = std::max(model.rate_pps, std::min(first_rate_pps, fair_rate_pps));
   }
   rate_pps_ = std::max(rate_pps_, 1.0);
-  // `has_competitor_` outlasts its evidence by several periods, also after a false detection at a full port.
-  const bool is_share_private = evidence_ > kEntryEvidence && is_alone(model) && model.reserve_delay_s == 0;
+  const double min_evidence = std::isinf(private_share_pps_) ? kPrivateEntryEvidence : kPrivateExitEvidence;
+  const bool is_share_private = evidence_ > min_evidence && is_alone(model) && model.reserve_delay_s == 0;
   private_share_pps_ =
       is_share_private ? fair_rate_pps * model.get_goodput_pps() / model.get_own_goodput_pps() : INFINITY;
 }
