@@ -45,9 +45,11 @@ Each row adds to the one before. Runs from the second row on ended after 14 s.
    per time, and the sample with the outage had 1 to 3 packets in 1.5 s. The rate fell from over 500 to 3 packets/s, on a link of 180, and needed 6 to 8 s to recover. A sample with a spacing above 1/3 s, that of the minimum rate, no longer sets that limit.
    We first blamed the transport, which reports the end of an outage after it has passed the first Data packet to the controller. Reporting it earlier left the collapse in the one timing that we ran again, where the face had not counted as silent.
    Ignoring the lost packets as well gained little, and would hide the tail drops of a path with a round trip above 1/3 s.
+   That rule broke `tiny_shares_collapse_port`, which we had not run: at 15 kbit/s per console, such spacings are the overload. Of 21 seeds, 3 had a failed fetch, against 1 without the rule.
+   Restricting it to faces without a rate hint, or to spacings of 64 packets at the estimated rate, left the case's seed failing. The spacing must now also exceed 16 times the face's mean. The table predates that.
 2. **The origin answered in order,** as we had guessed at first, and that set the median. An expedited Interest is now queued as if it had arrived 8 Interests earlier. An absolute priority would starve a request that is expedited
    after it was sent, because only its reservation carries the flag. We tried no other offset. Behind a saturated parent with 30 consoles, whose fair gap is 11 s, the longest gaps of three seeds were 15.5 to 21.0 s without it, and 14.8 to 16.8 s with it.
 3. **A parent without a route rejected the reservation, and kept the request.** Nothing updated that fetch again, so the miss was expedited at the edge and nowhere else, for 8 s. The fetch now waits among the blocked ones until the rejection ends.
 
-The case is strict again, with its original seed and 600 timings, and passed on two different traces. The gap still depends on the trace, and the margin of the worst timing is about 2 s.
+The case is strict again, with its original seed and 600 timings, and passed after each of the next two changes as well. The gap still depends on the trace, and the margin of the worst timing is about 2 s.
 `OutageDuringAnOverloadIsNoMeasureOfTheCapacity`, `OnlyARoutersExpeditedInterestPassesUpToSevenOthers` and `RejectedReservationIsRepeated` test one cause each. We have no run of real processes that shows these faults.
