@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 
 from harness import (RANKCAST, TIMEOUT_S, Daemon, Process, is_process_running, run_command, run_rankcast,
                      wait_until)
+from harness.processes import has_sanitizer
 
 TESTBED = RANKCAST.with_name("rankcast-testbed")
 INVALID_RUN = 3
@@ -317,8 +319,9 @@ def test_bootstrap_router_of_another_shard_refers_clients_to_their_region(start_
 
 def test_clients_of_a_lost_region_reach_the_routers_of_another_shard(start_run, tmp_path):
     scenario = (Path(__file__).parents[2] / "scenarios/lost-region.toml").read_text()
-    # test_testbed_simulate.py checks the limit of completion_time_s, in virtual time.
-    scenario = re.sub(r'.*"completion_time_s".*\n', "", scenario).replace("timeout_s = 60", "timeout_s = 240")
+    if has_sanitizer():  # It slows the nodes by an unknown factor.
+        scenario = re.sub(r'.*"completion_time_s".*\n', "", scenario)
+        scenario = scenario.replace("timeout_s = 60", "timeout_s = 240")
     report = merge_reports(tmp_path, run_shards(start_run, tmp_path, scenario))
     assert all(entry["passed"] for entry in report["criteria"])
     assert report["metrics"]["remote_byte_ratio"]["max"] > 0.3
@@ -455,3 +458,14 @@ def test_run_has_a_disk_tier(start_run, tmp_path):
     scenario = scenario.replace("cache_mib = 64", "cache_mib = 64, disk_cache_mib = 16")
     start_run(scenario, "--work-directory", tmp_path / "work").read_report()
     assert any(path.stat().st_size > 2_000_000 for path in (tmp_path / "work").glob("**/edge-0/*"))
+
+
+@pytest.mark.skipif(has_sanitizer(), reason="with a sanitizer, 30 daemons cannot keep up with real time")
+def test_generated_release_runs_with_zones(start_run):
+    generator = Path(__file__).parents[2] / "bench/links/write_release.py"
+    scenario = subprocess.check_output(
+        [sys.executable, generator, "32-cores", "--zones", "2", "--console-factor", "0.004",
+         "--time-factor", "0.001", "--without-limits"], text=True)
+    report = start_run(scenario, "--threads", 2).read_report()
+    assert sum(node["counters"].get("rankcast_redirects_sent_total", 0) for node in report["nodes"]) > 0
+    assert report["metrics"]["metered_byte_ratio"]["max"] > 0
