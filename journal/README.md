@@ -39,6 +39,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Telling a policer's loss from random loss](loss-law.md)
 - [Random loss above 10% in a group](heavy-random-loss.md)
 - [A share beside TCP](tcp-competition.md)
+- [No collapse where TCP works: each goal, and what misses it](link-goals.md)
 - [Clocks that run at different rates](clock-rate.md)
 - [An oscillation on long paths](long-paths.md)
 - [How often a receiver reports](feedback-rate.md)

@@ -105,3 +105,27 @@ Emulating BBR would meet the lower goal by construction. But a BBR flow in the c
   to measure congestion loss of 0.1% beside random loss of up to 10%. Loss that coincides with the peaks of the delay would serve for a FIFO; that is untried.
 - If the contended link is faster than the console's own, the dispersion shows the wrong one, and the console keeps 43% of its own link.
 - Simulated crowds beside BBR in short buffers get a median of 0.66 shares and at worst 0.2 (0.44 and 0.07 before), because most faces never see the buffer empty.
+
+## The router ordered consoles that TCP limited
+
+Figures in this section are simulated.
+
+Four consoles on private links of 100 Mbit/s, each beside one BBR download, had a worst `fair_stretch` of 1.73 to 2.61 in 8 seeds. The goal is 1.5. We first suspected the controller's estimate of the share.
+But with `--service equal` the same seeds had 1.32 to 1.40, and traces showed each face at its intended 43%. Each console declared its whole link, so the demand was 2.3 times the goodput, and the router took its idle port for full.
+It then let one console wait for up to 20 s at a time, which helped no other.
+
+A face that is alone beside a competitor now limits the declared rate to the share that it would take.
+
+| The share counts | Seeds of that case above 1.5; worst | Mean ratio of 18 random crowds, against no limit |
+|---|---|---|
+| Never | 8 of 8; 2.61 | |
+| While the face has a competitor | 0 of 12; 1.48 | +0.005, and worse in 13 |
+| While the evidence is above 0.6, after three probes | 1 of 24; 1.53 | +0.002 |
+| **From four probes, until three show none** | 2 of 24 and one at 1.50; 1.59 | +0.001 |
+| From five probes | 3 of 24; 1.62 | Not run |
+
+The first version cost crowds time, because faces at an ordered port take each other for TCP for a period or two, and the competitor's state outlasts that by seven periods. In a sample of 50 such false shares, none had the evidence of four probes.
+On 24 seeds that no option had used, the final code has 1.34 to 1.47. The main job (`32-cores --time-factor 0.02`, 6 seeds) has a mean ratio of 1.126 instead of 1.124, and a p99 of 1.179 instead of 1.174.
+Both differences are smaller than those between seeds, but a cost of that size is not excluded.
+
+The rest of the stretch is the 43%, and the 4 to 6 s until a new face has detected its competitor. A router that starts to order within that time can still let a console wait.

@@ -61,6 +61,33 @@ The port still drops about 60% of its packets, and a console that is unlucky for
 [limits](sender-limits.md) need 256 packets, and each packet that arrives after 0.5 s ends them, because that looks like the end of an outage. Requiring 4 packets there helped in some runs and not in others.
 `--egress-limit` avoids all of this.
 
+## Consoles that have only TCP
+
+The budget was a regression for crowds without UDP at moderate shares. Simulated: 28 such consoles fetch 500 kB each through 4 Mbit/s with a timeout of 12 s, and 64 fetch 150 kB through 2 Mbit/s with one of 30 s. Cells are the failed fetches.
+
+| Option | 28 consoles, of 1,792 | 64 consoles, of 512 |
+|---|---|---|
+| 0.4.0 | 30 | 140 |
+| The four rules | 62 | 57 |
+| **Rule 4 only on a path that has had a UDP session** | 36 | 56 |
+| ... without rule 2 | 36 | 105 |
+| ... and silence after 1 slow ping instead of 3 | 41 | 69 |
+| ... and a connection may follow another after 0.5 s | 32 | 48 |
+| ... that, with silence after 1 ping and an expiry of 1 s | 22 | 77 |
+
+The first renewal comes at half of the timeout and the second after it, so rule 4 had left such a console none. On 64 seeds that no option had used, the gain was smaller: 44 failures, against 54 before and 35 in 0.4.0.
+A part of the regression thus remains. Dropping rule 1 for these consoles raised their failures by two thirds. The spacing of 0.5 s is within the noise, and was not kept. None of this was repeated on real processes.
+
+We could not reproduce the failures beside a corrupting router, because that scenario was not kept. Two new ones, with 16 TCP consoles at 10% loss and ports of 4 and 16 Mbit/s, had no failure in 768 fetches, before this change or in 0.4.0.
+
+## The case passes by its seed
+
+`tiny_shares_collapse_port` allows no failure of 64, in one seed. A later rule took any spacing of the arrivals above a third of a second for an outage, which is the usual spacing at these shares, and the case failed with 1.
+We first blamed the renewal above, wrongly. The rule now also requires 16 times the face's mean spacing, which restored the case's earlier result.
+
+That is no gain. Of 32 other seeds, 6 have a failed fetch with this limit (29 fetches), and 3 without it (12 fetches), which so few seeds cannot separate. Staying with UDP for 28 s instead of 20 s lowered the failures of 64 seeds from 51 to 29, but leaves TCP no time
+within the default timeout. So any change of the traces can fail the case, until the port's drops fall.
+
 ## A queue that postponed the failover
 
 A port fell to a fiftieth of its rate just after a console's handshake. The round trip rose to seconds, and the failover waited for four of them, beyond a timeout of 12 s. It now counts a round trip as at most 1.5 s.
