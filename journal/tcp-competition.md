@@ -119,7 +119,7 @@ A face that is alone beside a competitor now limits the declared rate to the sha
 | The share counts | Seeds of that case above 1.5; worst | Mean ratio of 18 random crowds, against no limit |
 |---|---|---|
 | Never | 8 of 8; 2.61 | |
-| While the face has a competitor | 0 of 12; 1.48 | +0.005, and worse in 13 |
+| While the face has a competitor | 0 of 12; 1.48 | +0.004, and worse in 11 |
 | While the evidence is above 0.6, after three probes | 1 of 24; 1.53 | +0.002 |
 | **From four probes, until three show none** | 2 of 24 and one at 1.50; 1.59 | +0.001 |
 | From five probes | 3 of 24; 1.62 | Not run |

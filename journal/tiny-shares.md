@@ -85,7 +85,7 @@ We could not reproduce the failures beside a corrupting router, because that sce
 `tiny_shares_collapse_port` allows no failure of 64, in one seed. A later rule took any spacing of the arrivals above a third of a second for an outage, which is the usual spacing at these shares, and the case failed with 1.
 We first blamed the renewal above, wrongly. The rule now also requires 16 times the face's mean spacing, which restored the case's earlier result.
 
-That is no gain. Of 32 other seeds, 6 have a failed fetch with this limit (29 fetches), and 3 without it (12 fetches), which so few seeds cannot separate. Staying with UDP for 28 s instead of 20 s lowered the failures of 64 seeds from 51 to 29, but leaves TCP no time
+That is no gain. Of 32 other seeds, at least 7 have a failed fetch with this limit (29 fetches), and 3 without it (12 fetches), which so few seeds cannot separate. Staying with UDP for 28 s instead of 20 s lowered the failures of 64 seeds from 51 to 29, but leaves TCP no time
 within the default timeout. So any change of the traces can fail the case, until the port's drops fall.
 
 ## A queue that postponed the failover
