@@ -14,6 +14,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Ordered service](ordered-service.md)
 - [Where ordered service lost time](order-losses.md)
 - [Ordered service at the size and duration of a release](long-crowds.md)
+- [Ordering on a host that stalls](host-stalls.md)
+- [The goals of ordered service, and what was measured](ordering-goals.md)
+- [The thresholds of ordering, overflow, discovery and routing in 0.5.0](ordering-constants.md)
 - [Overflow: using the ports of other regions](overflow.md)
 - [Offers: why moves were late, missing or too many](overflow-offers.md)
 - [Choosing among the routers of a path](router-selection.md)

@@ -46,7 +46,7 @@ An attempt should be judged by what equal sharing achieves. So the router now me
 | All hosts pause for 100 to 500 ms, 40% of the time | 101 / 98 | Attempts still end after 3 s, with a growth |
 | All hosts pause for 20 to 150 ms, 12% of the time | 56 / 55 | |
 
-It has not run on such a machine.
+On real processes that stall, the rule hardly ran; [host-stalls.md](host-stalls.md) has that test and the remedy.
 
 ## Rate checks
 
