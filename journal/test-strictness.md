@@ -171,7 +171,7 @@ The four weaker tests were then changed as the review proposed. The second revie
 
 `small_fetch_exceeds_factor_two_in_burst_loss` became an expected failure after that review, and after it had failed in [3 of 24 runs](bugs/transfers/small-fetch-exceeds-factor-two-in-burst-loss.md). That is **weaker**: 2 to 4 slow fetches of 240 no longer fail CI.
 
-## Changes since `6910a610~1`
+## Changes from `6910a610` to `5eb9791a`
 
 A second model that wrote none of the changes read each removed or changed line of an existing test. It did not run the tests.
 
@@ -188,6 +188,6 @@ A second model that wrote none of the changes read each removed or changed line 
 | `check_whole_version` of the promise check | It accepts the rename probe that a killed command leaves, until a fetch succeeds | **Weaker by one file name**, which the manual documents. Two recorded histories test both sides |
 | The other changes of the promise check | Exceptions for mirrors, directories, reboots and listings of a prefix | As strict: no earlier profile reaches them |
 | `SimulatedMirror`, `RenewalTest`, `RecordingNode`, `LoopbackOrigin` | New parameters with the old values as defaults; an earlier creation of the logger | The same inputs and assertions |
-| `test_generated_release_runs_with_zones` | After a timeout under TSan on a loaded machine, it runs in `simulate` instead of `run` | **Weaker.** The scenario, timeout and assertions are the same, but CI no longer runs the generated release on real processes. Only the next test has zones there |
-| `test_clients_of_a_lost_region_reach...` | After it took 30.5 s under TSan, its limit of 30 s moved to a new simulation. The real run has a timeout of 240 s instead of 60 s, and limits the bootstrap router's bytes | **Weaker in time on real processes.** That router needs 160 s for the permitted 16 MB. The other assertions are the same |
+| `test_generated_release_runs_with_zones` | After a timeout under TSan on a loaded machine, it moved to `simulate`. After this review, the optimized build runs it on real processes again | Unchanged in the optimized build. **Weaker under sanitizers**, which only simulate it |
+| `test_clients_of_a_lost_region_reach...` | After it took 30.5 s under TSan, sanitizer builds have no limit of 30 s, and a timeout of 240 s instead of 60 s. All builds also simulate the scenario, and limit the bootstrap router's bytes | Stricter in the optimized build. **Weaker in time under sanitizers**: that router needs 160 s for the permitted 16 MB |
 | `mirror_exports_delta_of_cancelled_version`, which is new | It skips if `mirror` exits 4 | The review found that a late kill would otherwise fail its setup. The expected result is the same |
