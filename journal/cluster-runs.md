@@ -244,6 +244,17 @@ None raised the rate. Lowering the emulated ports' rates while a thread lags mig
 - The tunnel carried about 20 GB more than the links that cross, which is twice what it lost. A receiver requests a lost frame three times, 25 ms apart, so behind a queue of 100 ms all three were answered, and the repeats kept the queue full.
   It now requests nothing if the frame that reveals the gap was delayed by 25 ms.
 
+### The run
+
+[where-the-time-goes.md](where-the-time-goes.md#all-nodes-of-the-release-5eb9791a-invalid) has the result. It cost about 525 core-hours, against a plan of 400.
+
+- The first launch failed. It also copied the list of hosts to the machines, which took over a minute for 256, and the start time allowed 62 s. That cost about 55 core-hours.
+- Four overloaded machines kept all others running until the timeout, 140 s after 90% of them had finished. That cost about 80.
+- The probe did not predict steal time. It ranked the machines from 0.28 to 1.60 Gbit/s per core, and the four that collapsed had the ranks 4, 8, 24 and 131.
+- The median shard had a p99 lag of 35 ms, against about 9 ms in trial c with the same load.
+
+**What stands in the way of the full size.** At 1.0 Gbit/s per core, 480 TB need about 1,060 core-hours of CPU time, and the machines must idle between the peaks (extrapolated). A valid run also needs machines without steal time.
+
 ## How packets cross between machines
 
 A packet crosses between machines once: an egress link runs with its router, a link between nodes with its sender, and any other link with its clients.

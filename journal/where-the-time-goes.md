@@ -222,6 +222,54 @@ that we inspected used a whole core, had 247 active fetches, and sent 12 to 28% 
 
 **Conclusion.** Nothing broke in 85 minutes with 6 GB, and the mean was 17% below the limit of equal sharing. A valid run needs machines without steal, or fewer consoles on the busiest ones.
 
+## All nodes of the release (`5eb9791a`), invalid
+
+`run_release.py shard all-nodes --timeout 480`, seed 1, once, on real processes on 240 shared virtual machines with 8 cores: 80,100 consoles fetched **420 MB** each at their real rates, through 600 routers from 4 origins.
+They installed 33.3 TB, at up to 1.13 Tbit/s over 10 s, and 5.6 TB crossed between machines. No byte was wrong, no node exited, and no fetch ended with an error, but **832 fetches were unfinished** at 480 s.
+**The run is invalid**: its p99 lag was 180 ms (limit 5), and it lost 1.2% of the packets (limit 0.1%). Every shard exceeded a limit.
+
+| | Measured | Limit | Ratio | Goal |
+|---|---|---|---|---|
+| Mean fetch, with each unfinished one cut off at 480 s | Over 124.9 s | 91.6 s, ordered; equal shares need 132.2 s | **Over 1.36** | 1.15 |
+| p99 of a fetch over its pooled fair time | | | **Unfinished**; p95 is 1.60 | 1.25 |
+| First arrival to last console | Over 480 s | 291 s | Over 1.65 | |
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 42 s | 119 s | 168 s | |
+| First byte | 42 s | 119 s | 187 s | 0.19 / 2.9 s |
+| Half | 147 s | 251 s | Unfinished | 97 / 355 s |
+| Installed | 177 s | 281 s | Unfinished | 126 s / unfinished |
+| Routers' caches filled | 68 s | 144 s | 310 s | |
+| Machines' fetches installed | 306 s | 342 s | Unfinished | |
+
+| Up to the 90% | |
+|---|---|
+| Consoles received at the rate of their own links | 39.2% of their time |
+| ... waited in their router's order | 42.1% |
+| ... were below their rate at a full port | 7.4% |
+| ... waited for a router that was down / fetching / anything else | 0.4 / 2.3 / 8.5% |
+| Ports were full | 41% |
+| Cores: user / kernel / disk / withheld by the host / idle | 30.8 / 19.2 / 0 / 8.4 / 41.5% |
+| CPU time: nodes / emulator and consoles | 22 / 52 hours; 3.4 Gbit/s per router core, and 1.01 per core in all |
+| Bytes sent per content byte; over metered links; from other regions | 1.112; 13.6%; 12.6% |
+| Copies that the origins sent, to 10 core routers | 43.7 |
+
+**Why the last were last.** All unfinished fetches ran on four machines, whose hosts withheld 37 to 56% of their CPU time; the median machine lost 4%. Their emulators lagged by about 3 s.
+Three of them had been among the fastest 24 of 256 in the probe three minutes earlier, and so had got the busiest regions.
+
+The other 56 zones, in four groups by the lag of their worst machine, with the median and the range:
+
+| p99 lag, ms | 35-82 | 92-260 | 264-537 | 570-1,879 |
+|---|---|---|---|---|
+| The zone's mean over its ordered schedule | 1.27 (1.23-1.35) | 1.29 (1.21-1.33) | 1.30 (1.26-1.38) | 1.38 (1.30-1.51) |
+| Its p99 over the pooled fair time | 1.59 (1.51-1.73) | 1.65 (1.45-1.90) | 1.70 (1.50-1.90) | 1.99 (1.67-2.47) |
+| Its last console, s | 312 | 317 | 330 | 359 |
+
+**Conclusion.** Discovery, ordering and overflow ran with all nodes, and no zone met either goal. The ratio rises only slowly with the lag, so we cannot claim that lag explains the whole gap to the 1.09 of one machine.
+Ports were full for 41% of the time, against 85% there, while consoles waited in an order for 42% of theirs. Routers may thus admit too few consoles on a noisy path; that is a guess, and was not tested.
+The origins sent 4.4 copies per core router, against 1.2 in the tenth, and we did not trace that either.
+
 ## How the report divides a fetch's time
 
 A fetch is recorded in up to 64 intervals. Each interval's time goes to these uses, in this order:
