@@ -525,3 +525,13 @@ reads its copy back from the disk, which adds a median of 16% (at most 42%) when
 
 A 150 GB fetch through two router tiers completes with a stretch of 1.045 (simulated, without payload bytes). The largest
 content published on real processes is 6 GB.
+
+## What was worse at `5eb9791a`
+
+Some of these cases ran again on the final commit, and [performance.md](../docs/performance.md) has the results. These were worse, and none has been traced.
+
+| Case | Above | `5eb9791a` |
+|---|---|---|
+| Worst stretch of `sweep_links.py classes`, `slow-uplink`; simulated | 1.20 of 30 seeds | 2.84 of 20, with seed 5002; p90 is 1.15 |
+| ... `heavy-loss` and `large-jitter` | 1.15 and 1.16 | 1.34 with seed 5019, and 1.41 with seed 5016 |
+| `run scenarios/restart-storm.toml`, once | p99 `recovery_time_s` 0.34 | 0.40. Its `uplink_burst_ratio` of 1.28 fails the scenario's limit of 1.2 |

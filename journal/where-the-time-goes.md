@@ -270,6 +270,81 @@ The other 56 zones, in four groups by the lag of their worst machine, with the m
 Ports were full for 41% of the time, against 85% there, while consoles waited in an order for 42% of theirs. Routers may thus admit too few consoles on a noisy path; that is a guess, and was not tested.
 The origins sent 4.4 copies per core router, against 1.2 in the tenth, and we did not trace that either.
 
+One zone of it, simulated once with 240 MB (`all-nodes --zones 1 --time-factor 0.04`, 1,335 consoles), has a mean ratio of **1.06**, a p99 of 1.11 and ports that are full for 86%. Four such zones on 16 machines had 1.18 to 1.21.
+So the size of a zone does not cause the gap. That leaves what this simulation lacks: lag, loss between machines, the routers' finite speed, and overflow between zones.
+
+## The final commit on 32 cores (`5eb9791a`)
+
+Real processes with `run --threads 20 --realtime`, on an idle virtual machine with 32 AMD EPYC cores without AVX-512. Seed 47 had never run. All twelve runs were valid, and no fetch failed.
+
+### Beside `3eb285b3` and 0.4.0
+
+`write_release.py 32-cores --static-consoles --time-factor 0.01 --without-limits --timeout 130` with `compare_releases.py`, three times alternately. `3eb285b3` has no discovery, so in all versions each of the 603 consoles is a
+`rankcast fetch` process that lists its region's routers, and the limits count only those. The patch has 60 MB, a quarter of the preset's, and the outputs were in tmpfs.
+
+| | Limit | `3eb285b3` | 0.4.0 (`342685e3`) | `5eb9791a` |
+|---|---|---|---|---|
+| Mean fetch, s | 15.2; equal shares need 22.6 | 31.5, 31.1, 30.4 | 32.4, 32.0, 31.6 | 18.8, 18.8, 18.9 |
+| ... over the ordered schedule | | 2.07, 2.05, 2.01 | 2.13, 2.11, 2.08 | **1.24, 1.24, 1.24** |
+| First arrival to last console, s | 51.2 | 74.3, 75.8, 74.4 | 62.8, 65.1, 64.0 | 57.9, 59.6, 57.7 |
+| p99 of a fetch over its pooled fair time | | 2.23, 2.24, 2.33 | 1.94, 1.90, 1.87 | 1.24, 1.28, 1.25 |
+| Bytes sent per content byte | | 1.095, 1.112, 1.128 | 1.227, 1.237, 1.213 | 1.086, 1.087, 1.087 |
+| Bytes over metered links | | 16% | 23% | 14% |
+| Verified Gbit/s per router core | | 2.46, 2.53, 2.45 | 2.04, 2.01, 2.04 | 2.93, 2.96, 3.08 |
+| p99 lag, ms | 5 | 1.0, 0.6, 0.3 | 0.7, 0.4, 0.4 | 0.4, 0.4, 0.3 |
+
+The rest is from the first round.
+
+| | `3eb285b3` | 0.4.0 | `5eb9791a` |
+|---|---|---|---|
+| Installed: 50% / 90% / last, s | 35 / 63 / 74 | 40 / 59 / 63 | 27 / 43 / 58 |
+| One fetch: median / p99, s | 27 / 67 | 32 / 57 | 16 / 46 |
+| Up to the 90%, consoles received at the rate of their own links | 21% | 21% | 35% |
+| ... waited at a full port, in an order or not | 38% | 32% | 45% |
+| ... waited for a router that was down / fetching / anything else | 3 / 6 / 32% | 3 / 6 / 37% | 4 / 5 / 11% |
+| Ports were full | 27% | 29% | 51% |
+| Cores: user / kernel / withheld by the host / idle | 23 / 48 / 2 / 28% | 39 / 46 / 2 / 13% | 28 / 38 / 1 / 34% |
+| The last seven: `dsl` consoles; their largest excess over the mean | 7; 20 s at a full port | 6; arrived 11 s later | 4; 17 s at a full port |
+
+**The machine was busy, which probably overstates the gain.** 603 processes left 13 to 16% of the cores idle with 0.4.0, whose ports were seldom full, so its consoles and routers probably also waited for a core.
+With `hash_sink` consoles and 240 MB, [0.4.0 had 1.51](#real-processes-on-a-new-seed-999d0b5d). Here it is no better than `3eb285b3` in the mean, only in the tail.
+The final commit misses 1.15 on this job. Its fetches last 19 s, so the product's timers weigh three times more than below. A process does not report its waiting in an order, so the table cannot separate that.
+
+### The whole job
+
+`write_release.py 32-cores --without-limits`, with discovery, TCP and 240 MB, three times, not alternated.
+
+| | Limit | Runs | Ratio |
+|---|---|---|---|
+| Mean fetch, s | 54.5; equal shares need 79.8 | 59.3, 59.4, 59.2 | **1.087, 1.089, 1.086** |
+| First arrival to last console, s | 159.7 | 164.7, 164.8, 165.9 | 1.03, 1.03, 1.04 |
+| p99 of a fetch over its pooled fair time | | | 1.13, 1.13, 1.12 |
+| Verified Gbit/s per router core; per core in all | | 3.64, 3.69, 3.63; 1.01, 1.04, 1.02 | |
+
+The rest is from the run with the worst mean.
+
+| Phase | 50% | 90% | Last | One fetch: median / p99 |
+|---|---|---|---|---|
+| Arrived | 24 s | 67 s | 95 s | |
+| First byte | 25 s | 67 s | 95 s | 0.15 / 0.91 s |
+| Half | 80 s | 126 s | 136 s | 47 / 77 s |
+| Installed | 93 s | 140 s | 165 s | 62 / 95 s |
+| Routers' caches filled | 45 s | 76 s | 82 s | |
+
+| Up to the 90% | |
+|---|---|
+| Consoles received at the rate of their own links | 46.2% of their time |
+| ... waited in their router's order | 43.4% |
+| ... were below their rate at a full port | 9.0% |
+| ... waited for a router that was down / fetching / anything else | 0.6 / 0.2 / 0.6% |
+| Ports were full | 84% |
+| Cores: user / kernel / disk / withheld by the host / idle | 14.9 / 6.5 / 0 / 0 / 78.6% |
+| CPU time of the whole run: nodes / emulator and consoles | 329 / 785 s |
+
+**Why the last were last.** The tail is 25 s. All of the last seven were `dsl` consoles. They arrived 50 s later than the mean, and their own links needed 32 s more.
+
+**Conclusion.** The ratios equal those of `999d0b5d`. The CPU time per byte is about 6% higher, on another machine and seed, so we cannot say whether the code causes that. The goal of 1.4 Gbit/s per core is missed.
+
 ## How the report divides a fetch's time
 
 A fetch is recorded in up to 64 intervals. Each interval's time goes to these uses, in this order:
