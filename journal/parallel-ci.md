@@ -86,6 +86,27 @@ Each appeared in one of three overlapped runs on the loaded machine, or in repet
 | `drain_tries_tcp_before_probed_routers`, setup failure in 3 of 10 runs | If a preload ends during a randomly timed probe, the waiting console keeps that second face | The case reports a missed trigger. The console is unchanged |
 | `small_fetch_exceeds_factor_two_in_burst_loss`, `referrals_starve_consoles_behind_saturated_parent` | They fail on overloaded cores, also with 0.4.0: in 2 of 3 and 4 of 6 runs | They run alone |
 
+## A search for rare failures
+
+Four whole runs in a row had each failed in another test. We read the end-to-end tests for races, without the fault cases, and then repeated the suites for an hour at a load of 60 to 320 on 32 cores.
+
+| Suite | Runs | Failures |
+|---|---|---|
+| End-to-end tests and cases, optimized | 3 | 0 |
+| Real-time cases, on cores with a higher priority | 6 | 0 |
+| Compatibility, cross builds, and each fuzzer for 40 s | 1 | 0 |
+| Unit tests in real time, under TSan | 9 | 1 |
+| End-to-end tests under TSan | 3 | 4, in 3 tests |
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_each_query_of_the_dashboard_has_a_result`, in an earlier run | Prometheus logs its address on another thread, there 16 ms after it was ready | The test waits for the address |
+| `PublishPhaseTest`, stage `Scanning` | [A wrong label](bugs/libraries/scan-reported-as-reading-the-base.md) in the product | Fixed |
+| `test_generated_release_runs_with_zones`, twice; the lost-region test | 30 daemons under TSan lagged by 2 s; 30.5 s for a limit of 30 | Sanitizer builds check those times in a simulation, which is [weaker](test-strictness.md) |
+| `test_no_console_leaves_a_region_with_room`, at a load of 320 | The home router stalled for over 1 s, and the other one sent the console 1,712 bytes, probably for a probe | None; it can fail again on such a machine |
+
+Reading found a dozen more races, none of which had failed. We did not add retries, because the same kind of failure had once shown a leak of restricted content.
+
 ## Surprises
 
 - The kernel's autogroups rank `nice` and `SCHED_IDLE` only among the processes of one session. An idle-priority build in another terminal takes an equal share.
