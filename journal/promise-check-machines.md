@@ -33,6 +33,9 @@ Measured on 10 virtual machines with 1 or 2 cores and an MTU of 1,500. The clien
 | `787e7854`, `crowd`, 170 s | 6 power losses, once of all origins; a partition; a pause; an edge replaced | 284 | 27 ms | 0.54 s | 0 |
 | `54cc691f`, `components`, 200 s | 21 power losses of both clients, 7 of all origins and 6 of an edge; 4 partitions | 2,460 | 26 ms | | 0 |
 | `e165f7ee`, `names`, 170 s | 16 power losses, twice of all origins; 7 partitions, 4 of them one-way; 3 pauses | 2,254 | 25 ms | 0.82 s | 0 |
+| `5eb9791a`, `names`, 370 s | 16 power losses, twice of all origins; 4 partitions, 2 of them one-way; 2 pauses; a kill; two origins and a parent replaced in turn | 4,593 | 23 ms | 1.27 s | 0 |
+| `5eb9791a`, `crowd`, 170 s | As in the first crowd | 262 | 22 ms | 0.42 s | **1**, of `fair_time` |
+| `5eb9791a`, `components`, 120 s | 9 power losses of both clients and 6 of all origins; 5 partitions | 1,357 | 21 ms | | 0 |
 
 The first row shows that the power losses are real, and that the check notices them. The derived outages agreed with the injected ones, except that they begin up to 2 s early where both ends of a link lost their last rows.
 
@@ -41,6 +44,17 @@ In the third, 98% of the consoles arrived at a full port, and one sample of `ran
 
 In the fourth, one client's disk was limited to 400 operations per second, so that commits last longer. Power losses ended 112 updates and uninstalls, and `recover` completed 20 of them.
 
-A replacement took 40 to 49 s and delayed the later faults by as much. In the second run the replaced parent therefore returned 22 s after the load, and two planned power losses did not take place.
+### The violation of `fair_time`
+
+In the last crowd, a fetch of 10 MB from one edge took 69 s, during most of which the other edge was being replaced. Its router first announced a finish in 39 s, and postponed it while shorter fetches arrived.
+The check's equal share would have delivered the content 2.19 times, and its limit is 2. The next of the 97 judged values were 1.96 and 1.94, and the median was 0.29. The first crowd had a maximum of 1.98, so the cause is probably not a late change.
+
+The check divides the port among the consoles that were really present. The order finishes others early, so that share is larger than equal sharing would give. A fluid replay of the same arrivals under equal sharing
+finishes this fetch after 47 s, or after 59 s if headers and loss take 7% of the port; it assumes that failed fetches ask for their whole content until their real end. By that estimate the fetch took 1.2 to 1.5 times its fair time, which is within P4.
+The replay was made after the failure, for this one fetch. The check and its limit are unchanged, the run was not repeated, and the router's postponement was not traced.
+
+### Limits of the method
+
+A replacement took 40 to 50 s and delayed the later faults by as much. In the second run the replaced parent therefore returned 22 s after the load, and two planned power losses did not take place.
 
 Not covered: channels and embargoes under a real power loss, a reboot of the kernel (the power loss drops unsynced writes and kills the processes), and the loss of the publisher.

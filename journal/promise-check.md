@@ -305,6 +305,25 @@ from a killed command until the next successful fetch.
 `test_rolling_upgrade.py` passed 3 of 3 runs in the same period. It upgrades the nodes of release 0.4.0 in turn, under consoles of both releases at full ports.
 `rankcast-testbed check` (simulated) passed 360 fresh seeds from 51000000 and 51001000 on `787e7854`, and 500 from 51002000 on `54cc691f`. A seed takes 1.4 s of CPU.
 
+### After the last fix
+
+Each seed ran once for 45 s on `5eb9791a`, at nice 19 on 4 cores that it shared with the simulations below and with full test runs.
+
+| Profile and seed | Commands | Faults | Load average at its end | Longest stall | Violations |
+|---|---|---|---|---|---|
+| `releases` 9801 | 734 | 74 | 85 | 0.12 s | 0 |
+| `components` 9802 | 463 | 52 | 50 | 0.68 s | 0 |
+| `restore` 9803 | 589 | 63 | 42 | 1.99 s | 0 |
+| `access` 9804 | 346 | 44 | 37 | 1.76 s | 0 |
+| `crowd` 9805; 88% arrived at a full port | 131 | 51 | 35 | 0.77 s | 0 |
+| `names` 9806 | 929 | 48 | 33 | 1.44 s | 0 |
+| `transfers` 9807 | 548 | 113 | 147 | 7.82 s | **23**, of `progress` |
+
+The 23 stalls lasted 3.0 to 7.8 s, and each fetch completed with the correct bytes. All were in the last phase, in which each origin serves alone, and a new test run with its builds had just started on the machine.
+The recorder, which polls every 3 ms, was itself delayed by 0.07 to 0.73 s in each of them. CPU starvation is the likely cause, but it is not proven. The same phase passed in the six other runs, and the seed was not repeated.
+
+SEEDRESULT
+
 ### Measurements that the manual no longer has
 
 - Ten updates of 6,000 files lost power on virtual machines, before, during and after their commits. Each left the old version, the new one or the marker, and the same command completed it.
