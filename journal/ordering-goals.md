@@ -17,7 +17,7 @@ Figures are of `e165f7ee` or `89c1cca0`, shortly before 0.5.0, unless they are m
 | New consoles work with old routers | `test_rolling_upgrade.py` | Yes |
 | With 10% lying or reconnecting consoles, no honest one exceeds 1.25 times its fair time | Simulated: at most 1.13 and 1.22; see below | Yes |
 | A waiting console's control traffic is at most 500 B/s | Simulated: one packet per second each way with one router. With discovery, see below | **With one router only** |
-| Replaced tests of equal rates are as strict, and the originals still run | [test-strictness.md](test-strictness.md) | Yes |
+| Replaced tests of equal rates are as strict, and the originals still run | *Earlier*: [test-strictness.md](test-strictness.md) | Yes |
 
 ## Lying consoles
 
@@ -41,7 +41,7 @@ Overstated rates delay nobody beyond the goal, but cancel most of the order's ga
 
 - **The median.** It is 1.073 below 6 times the ports, and 1.135 above; 1.101 without faults, and 1.116 with them. At a high load, service lasts a few seconds. A newcomer receives about 8% of its fetch (seed 7) before it has declared and
   is told to wait, and fetches of 1 MB and old consoles need that share. On 16 seeds, declaring after 6 samples instead of 16 gave 1.110 instead of 1.111.
-- **The p99.** Five of the six seeds have a load below 5, where [a console waits at two routers while a third has room](long-crowds.md#the-slowest-consoles-at-a-low-load).
+- **The p99.** Five of the six seeds have a load below 5. The likely cause is that [a console waits at two routers while a third has room](long-crowds.md#the-slowest-consoles-at-a-low-load).
 - **A second cause of late turns** appeared in seed 21. A waiting console received single slices on a hotspot with jitter. One wrong estimate of the dispersion thus filled `LinkRateMeter`'s median, and the console declared 47 instead of 11 Mbit/s until its turn.
   It took 1.36 times its fair time. Skipping the samples of a path that gets below half of its estimate at an overloaded router cured that seed. On the 100 seeds, the median was then 1.112 and 8 had a p99 above 1.20, so it was not adopted.
 - **Short fetches in a hot region.** Consoles start to move after about 3 s, which is a third of such a fetch.
