@@ -12,7 +12,7 @@ An idle virtual machine with 32 Zen 3 cores, 3 GB of content, and the router of 
 | ... with three patches, half of them on disk | 40.2, 38.7, 40.0 at 1.077 to 1.086; 6.8, 8.0 and 6.4 per core | Missed by up to 3%, in two runs |
 | ... 10 to 15 s after a crash and restart with an empty cache | 39.7, 39.7, 39.1 at 1.077 to 1.088; 35.9 in the worst second | Missed by 1 to 2% |
 | 8 Gbit/s per core from memory | 10.8, 10.7, 10.5 | Met |
-| Twice nginx per CPU | 7.9, 9.5, 8.3 against 4.1, 4.3, 4.1: **1.92, 2.19 and 1.99 times** | At the limit; met in one run |
+| Twice nginx per CPU | 7.9, 9.5, 8.3 against 4.1, 4.3, 4.1: **1.92, 2.19 and 1.99 times** | Met in one run, and [in none on the final code](#the-final-code) |
 | The limit of one process with 16 cores | 117, 102, 118, at 6.6 to 7.7 per core | A lower bound: the generator was late with 8 to 16% of its packets, and 73 to 571 of 6,600 consoles saw a silent router |
 | 90% of the peak at 3 times the CPU capacity, at 1.12 | With 251 Gbit/s offered: 54.1, 76.0, 72.4 at 1.080. With 106 offered, directly after each: 54.9, 65.7, 74.1 | 0.99, 1.16 and 0.98 of the lighter load. But the first run has only 71% of the best one |
 | ... with 30,000 faces | 70.1, 65.1, 61.5 at 1.079, with no silent face | 92, 86 and 81% of the best rate, 76.0. Missed in two runs |
@@ -24,6 +24,24 @@ An idle virtual machine with 32 Zen 3 cores, 3 GB of content, and the router of 
 | The profile beside the roofline | [router-profile.md](router-profile.md#an-edge-router-of-the-release) | |
 
 A saturated router's rate per core varied from 7.0 to 9.8 Gbit/s between equal runs, so this machine cannot resolve the limit of 90%.
+
+## The final code
+
+`5eb9791a`, on another idle virtual machine of the same kind. Three runs, alternating with nginx.
+
+| | Router | nginx, saturated | Ratio |
+|---|---|---|---|
+| `release`: Gbit/s, at 1.076 to 1.082 bytes per byte | 40.6, 40.3, 40.8 | | |
+| ... per core | 10.0, 9.3, 10.7 | | |
+| `compare_nginx.py`: Gbit/s per CPU. The router sends 5.0 to 5.1 | 7.2, 7.3, 8.3 | 4.3, 4.4, 4.3 | **1.70, 1.67, 1.96** |
+| ... with `--port-mbps 11000`, which saturates the router too | 7.6, 7.9, 6.6 | 4.7, 4.3, 4.2 | 1.63, 1.85, 1.57 |
+
+**Twice nginx per CPU is missed.** The six runs at the default port have a median of 1.94, and one exceeds 2. The [three earlier ones](router-profile.md#with-ordered-service-and-beside-nginx) had 1.9 to 2.8.
+The three sets differ in both machine and commit, and no two commits were alternated, so we cannot tell a regression from a slower host.
+
+We had guessed that the comparison favors nginx, because only nginx is saturated and the router pays for wake-ups. The last row refutes that.
+A profile of the router on these links, at half of the load on a busy Zen 5 machine, is as flat as [that of the release](router-profile.md#an-edge-router-of-the-release): `sendmmsg` has 25%, the copy from memory 19%, and repairs about 6%.
+The 9% of [resending lost segments](slice-coding.md#cost) would put the median just above 2 (extrapolated).
 
 ## Earlier single runs
 
