@@ -105,6 +105,9 @@ Four whole runs in a row had each failed in another test. We read the end-to-end
 | `test_generated_release_runs_with_zones`, twice; the lost-region test | 30 daemons under TSan lagged by 2 s; 30.5 s for a limit of 30 | Sanitizer builds check those times in a simulation, which is [weaker](test-strictness.md) |
 | `test_no_console_leaves_a_region_with_room`, at a load of 320 | The home router stalled for over 1 s, and the other one sent the console 1,712 bytes, probably for a probe | None; it can fail again on such a machine |
 
+The next whole run passed, and the one after it failed in `ctest` itself. Each call of `scripts/build` configured `build` again, which rewrites the files that list the tests, while another step's `ctest` read them.
+A configuration with unchanged options is now skipped.
+
 Reading found a dozen more races, none of which had failed. We did not add retries, because the same kind of failure had once shown a leak of restricted content.
 
 ## Surprises

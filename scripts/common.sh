@@ -57,13 +57,18 @@ install_packages() {
 }
 
 # Concurrent scripts can share a build directory, because this function and build_targets lock it.
+# A configuration rewrites the files that a concurrent ctest reads, so it is repeated only with other options, or after
+# a change of the CMake cache. Ninja repeats it after a change of the sources.
 # Arguments: build_directory, CMake options.
 configure_build() {
-  local launcher
-  launcher=$(command -v ccache || true)
+  local options_path=$1/configured-options
   mkdir -p "$1"
-  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$launcher \
-    flock "$1" cmake -S . -B "$1" --log-level=WARNING "${@:2}"
+  (
+    flock 9
+    if [[ $options_path -nt $1/CMakeCache.txt && -e $1/build.ninja && $(<"$options_path") == "${*:2}" ]]; then exit; fi
+    CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$(command -v ccache || true) \
+      cmake -S . -B "$1" --log-level=WARNING "${@:2}" && echo "${*:2}" >"$options_path"
+  ) 9<"$1"
 }
 
 # Arguments: cross target, build_directory. scripts/cross-dependencies must have run.
