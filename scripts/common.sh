@@ -60,16 +60,15 @@ install_packages() {
 # A configuration rewrites the files that a concurrent ctest reads, so it is repeated only with other options, or after
 # a change of the CMake cache. Ninja repeats it after a change of the sources.
 # Arguments: build_directory, CMake options.
-configure_build() {
-  local options_path=$1/configured-options
+configure_build() (
+  options_path=$1/configured-options
   mkdir -p "$1"
-  (
-    flock 9
-    if [[ $options_path -nt $1/CMakeCache.txt && -e $1/build.ninja && $(<"$options_path") == "${*:2}" ]]; then exit; fi
-    CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$(command -v ccache || true) \
-      cmake -S . -B "$1" --log-level=WARNING "${@:2}" && echo "${*:2}" >"$options_path"
-  ) 9<"$1"
-}
+  exec 9<"$1"
+  flock 9
+  if [[ $options_path -nt $1/CMakeCache.txt && -e $1/build.ninja && $(<"$options_path") == "${*:2}" ]]; then exit; fi
+  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$(command -v ccache || true) \
+    cmake -S . -B "$1" --log-level=WARNING "${@:2}" && echo "${*:2}" >"$options_path"
+)
 
 # Arguments: cross target, build_directory. scripts/cross-dependencies must have run.
 configure_cross_build() {
