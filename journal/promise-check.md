@@ -320,7 +320,7 @@ Each seed ran once for 45 s on `5eb9791a`, at nice 19 on 4 cores that it shared 
 | `transfers` 9807 | 548 | 113 | 147 | 7.82 s | **23**, of `progress` |
 
 The 23 stalls lasted 3.0 to 7.8 s, and each fetch completed with the correct bytes. All were in the last phase, in which each origin serves alone, and a new test run with its builds had just started on the machine.
-The recorder, which polls every 3 ms, was itself delayed by 0.07 to 0.73 s in each of them. CPU starvation is the likely cause, but it is not proven. The same phase passed in the six other runs, and the seed was not repeated.
+The recorder, which polls every 3 ms, was itself delayed by 0.07 to 0.73 s in each of them. CPU starvation is the likely cause, but it is not proven. The same phase passed in the six other runs. To test that guess, the seed ran once more on the idle machine, with 1,159 commands, a longest stall of 1.98 s and no violation.
 
 `rankcast-testbed check` (simulated) passed all 2,000 fresh seeds from 52000000 on the same build, and 400 from 51003000 shortly before, on `031b80a9`.
 

@@ -58,16 +58,19 @@ install_packages() {
 
 # Concurrent scripts can share a build directory, because this function and build_targets lock it.
 # A configuration rewrites the files that a concurrent ctest reads, so it is repeated only with other options, or after
-# a change of the CMake cache. Ninja repeats it after a change of the sources.
+# a change of the CMake cache. The target build.ninja repeats it if the sources require that.
 # Arguments: build_directory, CMake options.
 configure_build() (
   options_path=$1/configured-options
   mkdir -p "$1"
   exec 9<"$1"
   flock 9
-  if [[ $options_path -nt $1/CMakeCache.txt && -e $1/build.ninja && $(<"$options_path") == "${*:2}" ]]; then exit; fi
-  CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$(command -v ccache || true) \
-    cmake -S . -B "$1" --log-level=WARNING "${@:2}" && echo "${*:2}" >"$options_path"
+  if [[ $options_path -nt $1/CMakeCache.txt && -e $1/build.ninja && $(<"$options_path") == "${*:2}" ]]; then
+    cmake --build "$1" --target build.ninja
+  else
+    CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=$(command -v ccache || true) \
+      cmake -S . -B "$1" --log-level=WARNING "${@:2}" && echo "${*:2}" >"$options_path"
+  fi
 )
 
 # Arguments: cross target, build_directory. scripts/cross-dependencies must have run.
