@@ -1,4 +1,5 @@
-"""Installations that releases 3e2d03f and 968c958 have written."""
+"""Installations that earlier releases have written."""
+import json
 import os
 import tarfile
 from pathlib import Path
@@ -98,3 +99,79 @@ def test_version_that_adopts_replaces_an_installation_of_earlier_release(stored_
         network.start_fetch(Content(name, None), [stored_beside_expansion.router],
                             output_path=output_path).wait_for_exit()
         assert_version_beside_expansion(network, output_path, number)
+
+
+class StoredComponents(StoredNetwork):
+    """One output of the fixture of release 0.5.0."""
+
+    def __init__(self, network, state):
+        super().__init__(network, "installation-v2-0.5.0/installations.tar.xz")
+        self.output_path = self.directory / state / "game"
+
+    def fetch_name(self, name, *arguments):
+        fetch = self.network.start_fetch(Content(name, None), [self.router], *arguments,
+                                         output_path=self.output_path)
+        fetch.wait_for_exit()
+        return json.loads(fetch.read_stdout())
+
+    def assert_versions(self, **numbers):
+        """Compares the files, `installed` and `verify` with the version number of each component."""
+        expected_path = write_version(self.network.make_path("tree"), numbers["tree"])
+        for component in numbers.keys() - {"tree"}:
+            (expected_path / component).mkdir()
+            (expected_path / component / str(numbers[component])).write_text(component)
+        if "hd" in numbers:
+            (expected_path / "maps/2").write_text(f"hd {numbers['hd']}")
+        run_command(*DIFF_COMMAND, "-x", ".rankcast-overridden", expected_path, self.output_path)
+        assert not Path(f"{self.output_path}.rankcast/displaced").exists()
+        names = {f"/{component}/{number}" for component, number in numbers.items()}
+        report = json.loads(run_rankcast("installed", self.output_path, "--json").stdout)
+        assert {row["version"] for row in report["components"]} == names
+        for name in names:
+            verify_output(self.network, Content(name, None), self.router, self.output_path, 0)
+
+
+STORED_VERSIONS = {"tree": 3, "hd": 1, "moon": 1, "voice": 1}
+SEVERAL_VERSIONS = {"tree": 4, "hd": 2, "moon": 2}
+
+
+@pytest.mark.parametrize("state, expected", [
+    ("staged", STORED_VERSIONS | {"tree": 4}), ("withdrawn", STORED_VERSIONS | {"tree": 4}),
+    ("unstated-staged", STORED_VERSIONS | {"tree": 4, "voice": 2}), ("first-staged", SEVERAL_VERSIONS),
+    *((state, STORED_VERSIONS | SEVERAL_VERSIONS)
+      for state in ("several-staged", "rolled-back", "restoring", "committing"))])
+def test_commit_installs_every_stored_staged_component(network, state, expected):
+    stored = StoredComponents(network, state)
+    run_rankcast("commit", stored.output_path)
+    stored.assert_versions(**expected)
+    run_rankcast("commit", stored.output_path, expected_code=4)
+
+
+@pytest.mark.parametrize("state", ["committing", "fetch-committing"])
+def test_recovery_completes_a_stored_commit_beside_other_components(network, state):
+    stored = StoredComponents(network, state)
+    run_rankcast("recover", stored.output_path)
+    stored.assert_versions(**STORED_VERSIONS | {"tree": 4})
+
+
+@pytest.mark.parametrize("state", ["whole", "staged", "several-staged", "rolled-back", "restoring",
+                                   "committing", "fetch-committing", "downloading", "preloaded"])
+def test_stored_components_are_updated_and_uninstalled(network, state):
+    stored = StoredComponents(network, state)
+    assert (stored.fetch_name("/tree/stable")["slices_received"] == 0) or state != "preloaded"
+    stored.assert_versions(**STORED_VERSIONS | {"tree": 4})
+    assert (stored.fetch_name("/moon/2")["slices_received"] == 0) or state != "preloaded"
+    stored.fetch_name("/voice/stable")
+    run_rankcast("uninstall", stored.output_path, "starfall/hd")
+    run_rankcast("commit", stored.output_path, expected_code=4)
+    stored.assert_versions(tree=4, moon=2, voice=2)
+
+
+@pytest.mark.parametrize("state", ["file-whole", "file-staged", "file-preloaded"])
+def test_stored_single_file_is_updated(network, state):
+    stored = StoredComponents(network, state)
+    if state == "file-staged":
+        run_rankcast("commit", stored.output_path)
+    else:
+        assert (stored.fetch_name("/file/next")["slices_received"] == 0) == (state == "file-preloaded")
+    run_command("cmp", write_version(network.make_path("file"), 4), stored.output_path)
