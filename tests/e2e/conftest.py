@@ -13,7 +13,7 @@ from harness.mirror import Mirror, create_certificate  # noqa: E402
 def pytest_configure(config):
     for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
         del os.environ[name]  # A test uses no proxy but its own.
-    for name in ("harness.isolation", "harness.scheduling"):
+    for name in ("harness.isolation", "harness.outcomes", "harness.scheduling"):
         config.pluginmanager.import_plugin(name)
 
 
