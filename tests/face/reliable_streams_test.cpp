@@ -33,7 +33,7 @@ TEST(ReliableStreamsTest, ClientThatNeverAcknowledgesGetsFewRetransmissionsUntil
     EXPECT_GT(count_retransmissions(streams, now), 30);
     EXPECT_EQ(count_retransmissions(streams, now), is_incoming_client ? 2 : 500);
     EXPECT_EQ(streams.is_ignored(), is_incoming_client);
-    ASSERT_TRUE(streams.handle_ack(kMessageStream, {.next_number = 1}));
+    ASSERT_TRUE(streams.handle_ack(now, kMessageStream, {.next_number = 1}));
     EXPECT_FALSE(streams.is_ignored());
     EXPECT_GT(count_retransmissions(streams, now), 30);
   }

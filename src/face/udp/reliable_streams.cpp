@@ -18,7 +18,8 @@ constexpr Duration kIgnoredRetransmissionInterval = 500ms;
 ReliableStreams::ReliableStreams(const SessionLimits& limits, bool is_incoming_client)
     : max_backlog_bytes_(limits.stream_backlog_bytes),
       is_incoming_client_(is_incoming_client),
-      senders_{StreamSender(limits.stream_window_bytes), StreamSender(limits.stream_window_bytes)},
+      senders_{StreamSender(limits.stream_window_bytes, limits.stream_window_bytes),
+               StreamSender(limits.stream_window_bytes, limits.min_message_window_bytes)},
       receivers_{StreamReceiver(kMaxFrameBytes, limits.stream_window_bytes + kMaxChunkBytes),
                  StreamReceiver(sizeof(MessageChannel) +
                                     (is_incoming_client ? kMaxClientMessageBytes : kMaxMessageBytes),
@@ -29,9 +30,9 @@ bool ReliableStreams::write_record(size_t stream, ByteSpan prefix, ByteSpan suff
   return get_backlog_bytes(stream) <= max_backlog_bytes_;
 }
 
-bool ReliableStreams::handle_ack(size_t stream, const StreamAck& ack) {
+bool ReliableStreams::handle_ack(TimePoint now, size_t stream, const StreamAck& ack) {
   const size_t backlog_bytes = get_backlog_bytes(stream);
-  const bool is_valid = senders_[stream].handle_ack(ack);
+  const bool is_valid = senders_[stream].handle_ack(now, ack);
   if (get_backlog_bytes(stream) < backlog_bytes && std::exchange(ignored_count_, 0) > kMaxIgnoredCount)
     resume_time_ = {};
   return is_valid;

@@ -10,7 +10,7 @@ namespace rankcast {
 
 class ReliableStreams {
  public:
-  /// Streams have no congestion control. A pause after this many packets caps them at about 60 Mbit/s.
+  /// A pause after this many packets caps the streams at about 60 Mbit/s.
   static constexpr int kMaxBurstPackets = 8;
 
   ReliableStreams(const SessionLimits& limits, bool is_incoming_client);
@@ -19,7 +19,7 @@ class ReliableStreams {
   bool write_record(size_t stream, ByteSpan prefix, ByteSpan suffix = {});
 
   /// Each returns false on a protocol violation.
-  bool handle_ack(size_t stream, const StreamAck& ack);
+  bool handle_ack(TimePoint now, size_t stream, const StreamAck& ack);
   bool handle_chunks(size_t stream, std::span<const StreamChunk> chunks,
                      const StreamReceiver::RecordHandler& handle_record);
 
