@@ -390,6 +390,11 @@ std::vector<NodeId> RoutingAgent::list_remote_origins() const {
   return implementation_->routes_.list_remote_origins();
 }
 
+bool RoutingAgent::is_upstream_face(FaceId face_id) const {
+  const DistanceVector& routes = implementation_->routes_;
+  return routes.get_nearest_distance(face_id) < routes.get_nearest_distance();
+}
+
 std::vector<FaceId> RoutingAgent::list_origin_faces() const {
   std::vector<FaceId> face_ids;
   for (const NodeId origin_id : list_remote_origins()) {

@@ -18,7 +18,7 @@ void AddressValidator::handle_claim(TimePoint now, FaceId face_id, AddressClaim 
   const FaceInfo& face = *faces_->find_face(face_id);
   if (face.remote_role != Role::kRouter || claim.node_id != face.remote_node_id) return;
   if (claim.address == face.path.remote) {
-    confirm_claim(now, face_id, claim);
+    confirm_claim(now, claim);
   } else if (is_referable_address(claim.address, face.path.remote.ip)) {
     PendingClaim& pending = pending_claims_[face_id];
     pending = {std::move(claim), random_.generate_integer(), kChallengeCount, pending.challenge_time};
@@ -28,24 +28,24 @@ void AddressValidator::handle_claim(TimePoint now, FaceId face_id, AddressClaim 
 void AddressValidator::handle_proof(TimePoint now, FaceId face_id, const AddressProof& proof) {
   const auto pending = pending_claims_.find(face_id);
   if (pending == pending_claims_.end() || pending->second.nonce != proof.nonce) return;
-  confirm_claim(now, face_id, pending->second.claim);
+  confirm_claim(now, pending->second.claim);
   pending_claims_.erase(pending);
 }
 
-void AddressValidator::confirm_claim(TimePoint now, FaceId face_id, const AddressClaim& claim) {
+void AddressValidator::confirm_claim(TimePoint now, const AddressClaim& claim) {
   const IdentityPointer& identity = faces_->get_options().identity;
   const auto announcement = std::make_shared<const CheckedAnnouncement>(
-      Announcement{claim, countersign_claim(claim, *identity), kAnnouncementLifetime},
+      Announcement{claim, countersign_claim(claim, *identity), kAnnouncementLifetime,
+                   faces_->get_options().node_id},
       faces_->get_trusted_roots());
   if (!announcement->is_valid()) return;
   log_->add_announcement(now, announcement, std::nullopt);
-  withdrawals_[face_id] = {claim.get_announcer_id(), claim.sequence_number};
+  withdrawals_[claim.node_id] = {claim.get_announcer_id(), claim.sequence_number};
 }
 
-void AddressValidator::handle_face_loss(TimePoint now, FaceId face_id) {
-  pending_claims_.erase(face_id);
-  if (const auto withdrawal = withdrawals_.extract(face_id))
-    log_->add_withdrawal(now, withdrawal.mapped(), std::nullopt);
+void AddressValidator::withdraw_confirmation(NodeId node_id) {
+  if (const auto withdrawal = withdrawals_.extract(node_id))
+    log_->add_withdrawal(withdrawal.mapped(), std::nullopt);
 }
 
 TimePoint AddressValidator::poll(TimePoint now, DatagramSink& sink) {

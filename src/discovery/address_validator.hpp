@@ -15,8 +15,8 @@ class AddressValidator {
   void handle_claim(TimePoint now, FaceId face_id, AddressClaim claim);
   void handle_proof(TimePoint now, FaceId face_id, const AddressProof& proof);
 
-  /// Withdraws the announcement that this node has confirmed for the face.
-  void handle_face_loss(TimePoint now, FaceId face_id);
+  /// Withdraws the announcement that this node has confirmed for the neighbor.
+  void withdraw_confirmation(NodeId node_id);
 
   /// Sends the challenges that are due. Returns the next deadline.
   TimePoint poll(TimePoint now, DatagramSink& sink);
@@ -29,13 +29,13 @@ class AddressValidator {
     TimePoint challenge_time;
   };
 
-  void confirm_claim(TimePoint now, FaceId face_id, const AddressClaim& claim);
+  void confirm_claim(TimePoint now, const AddressClaim& claim);
 
   const FaceTable* faces_;
   AnnouncementLog* log_;
   SecureRandom random_;
   std::map<FaceId, PendingClaim> pending_claims_;
-  std::map<FaceId, Withdrawal> withdrawals_;  ///< For each confirmed claim.
+  std::map<NodeId, Withdrawal> withdrawals_;  ///< For each confirmed claim.
 };
 
 }  // namespace rankcast

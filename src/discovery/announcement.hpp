@@ -37,6 +37,9 @@ struct Announcement {
   CertifiedSignature validator;  ///< Another node, which has reached the router at the address.
   Duration lifetime{};           ///< Not signed. Each node passes on what remains.
 
+  /// Not signed. The certificate does not identify a run, and self-enrolled nodes share one.
+  std::optional<NodeId> validator_id;
+
   bool operator==(const Announcement&) const = default;
 };
 

@@ -1,7 +1,5 @@
 #include "discovery/announcement_log.hpp"
 
-#include <ranges>
-
 namespace rankcast {
 namespace {
 
@@ -10,8 +8,6 @@ constexpr size_t kMaxAnnouncements = 32'768;
 /// Forged announcements can fill only this much of the log, because later ones are verified on arrival.
 constexpr size_t kMaxUnverifiedAnnouncements = kMaxAnnouncements / 2;
 
-/// A withdrawn announcement stays for this long, so that a neighbor cannot bring it back.
-constexpr Duration kWithdrawalLifetime = 300s;
 constexpr Duration kExpiryCheckInterval = 10s;
 
 }  // namespace
@@ -19,13 +15,18 @@ constexpr Duration kExpiryCheckInterval = 10s;
 void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer& announcement,
                                        std::optional<FaceId> source_face_id) {
   const AnnouncerId announcer_id = announcement->get_claim().get_announcer_id();
+  if (entries_.size() >= kMaxAnnouncements && withdrawn_count_ > 0) remove_entries(&Entry::is_withdrawn);
   const Entry* previous = find_entry(announcer_id);
   if (previous != nullptr) {
     const Announcement& known = previous->announcement->get_announcement();
     const Announcement& received = announcement->get_announcement();
-    if (received.claim == known.claim && received.validator == known.validator) return;
-    if (received.claim.sequence_number <= known.claim.sequence_number && previous->announcement->is_valid())
+    if ((received.claim == known.claim && received.validator == known.validator) ||
+        (received.claim.sequence_number <= known.claim.sequence_number &&
+         previous->announcement->is_valid())) {
+      // The sender has missed the withdrawal, so that is flooded again.
+      if (previous->is_withdrawn()) withdraw_entry(announcer_id, entries_.at(announcer_id));
       return;
+    }
   }
   const bool needs_verification = previous != nullptr || entries_.size() >= kMaxUnverifiedAnnouncements;
   if ((previous == nullptr && entries_.size() >= kMaxAnnouncements) ||
@@ -33,39 +34,48 @@ void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer&
     ++drop_count_;
     return;
   }
-  if (previous != nullptr) stop_referrals(*previous);
+  if (previous != nullptr) {
+    stop_referrals(*previous);
+    if (previous->is_withdrawn()) --withdrawn_count_;
+  }
   Entry& entry = entries_[announcer_id];
   record_change(announcer_id, entry);
   entry = {announcement, now + announcement->get_announcement().lifetime, version_, version_, source_face_id};
   if (table_ != nullptr) table_->add_router(announcement);
 }
 
-void AnnouncementLog::add_withdrawal(TimePoint now, const Withdrawal& withdrawal,
-                                     std::optional<FaceId> source_face_id) {
+void AnnouncementLog::add_withdrawal(const Withdrawal& withdrawal, std::optional<FaceId> source_face_id) {
   const auto item = entries_.find(withdrawal.announcer_id);
   if (item == entries_.end()) return;
   Entry& entry = item->second;
-  if (entry.is_withdrawn() || withdrawal.sequence_number < entry.announcement->get_claim().sequence_number)
-    return;
+  if (!entry.is_withdrawn() && withdrawal.sequence_number >= entry.announcement->get_claim().sequence_number)
+    withdraw_entry(withdrawal.announcer_id, entry, source_face_id);
+}
+
+void AnnouncementLog::withdraw_entry(AnnouncerId announcer_id, Entry& entry,
+                                     std::optional<FaceId> source_face_id) {
   stop_referrals(entry);
-  record_change(withdrawal.announcer_id, entry);
-  entry.expiry_time = std::min(entry.expiry_time, now + kWithdrawalLifetime);
+  if (!entry.is_withdrawn()) ++withdrawn_count_;
+  record_change(announcer_id, entry);
   entry.source_face_id = source_face_id;
 }
 
-void AnnouncementLog::withdraw_validations(TimePoint now, FaceId face_id, const NodeCertificate& neighbor) {
-  std::map<Bytes, bool> is_neighbor_certificate;
-  for (const auto& [announcer_id, entry] : entries_) {
-    if (entry.is_withdrawn() || entry.source_face_id != face_id) continue;
-    const Bytes& der = entry.announcement->get_announcement().validator.certificate_der;
-    const auto [item, is_new] = is_neighbor_certificate.try_emplace(der);
-    if (is_new) item->second = entry.announcement->get_root()->verify_certificate(der) == neighbor;
-    if (item->second)
-      add_withdrawal(now, {announcer_id, entry.announcement->get_claim().sequence_number}, std::nullopt);
+void AnnouncementLog::withdraw_validations(NodeId validator_id) {
+  for (auto& [announcer_id, entry] : entries_) {
+    if (!entry.is_withdrawn() && entry.announcement->get_announcement().validator_id == validator_id)
+      withdraw_entry(announcer_id, entry);
   }
 }
 
-void AnnouncementLog::set_trust(TimePoint now, const RootPointer& root, std::set<std::string> revoked_names) {
+void AnnouncementLog::withdraw_other_runs(const AddressClaim& claim) {
+  for (auto& [announcer_id, entry] : entries_) {
+    const AddressClaim& other = entry.announcement->get_claim();
+    if (!entry.is_withdrawn() && other.address == claim.address && other.node_id != claim.node_id)
+      withdraw_entry(announcer_id, entry);
+  }
+}
+
+void AnnouncementLog::set_trust(const RootPointer& root, std::set<std::string> revoked_names) {
   revoked_names_ = std::move(revoked_names);
   for (auto& [announcer_id, entry] : entries_) {
     if (entry.is_withdrawn()) continue;
@@ -75,8 +85,7 @@ void AnnouncementLog::set_trust(TimePoint now, const RootPointer& root, std::set
           std::make_shared<const CheckedAnnouncement>(entry.announcement->get_announcement(), root);
       if (table_ != nullptr) table_->add_router(entry.announcement);
     }
-    if (has_revoked_signer(*entry.announcement))
-      add_withdrawal(now, {announcer_id, entry.announcement->get_claim().sequence_number}, std::nullopt);
+    if (has_revoked_signer(*entry.announcement)) withdraw_entry(announcer_id, entry);
   }
 }
 
@@ -95,14 +104,20 @@ void AnnouncementLog::mark_busy(AnnouncerId announcer_id, TimePoint end_time) {
 TimePoint AnnouncementLog::remove_expired_entries(TimePoint now) {
   if (now >= expiry_check_time_) {
     expiry_check_time_ = now + kExpiryCheckInterval;
-    std::erase_if(entries_, [&](const auto& item) {
-      if (now < item.second.expiry_time) return false;
-      stop_referrals(item.second);
-      changes_.erase(item.second.version);
-      return true;
-    });
+    remove_entries([now](const Entry& entry) { return now >= entry.expiry_time; });
   }
   return entries_.empty() ? kNoDeadline : expiry_check_time_;
+}
+
+void AnnouncementLog::remove_entries(const std::function<bool(const Entry&)>& is_selected) {
+  std::erase_if(entries_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    if (!is_selected(entry)) return false;
+    stop_referrals(entry);
+    if (entry.is_withdrawn()) --withdrawn_count_;
+    changes_.erase(entry.version);
+    return true;
+  });
 }
 
 const AnnouncementLog::Entry* AnnouncementLog::find_entry(AnnouncerId announcer_id) const {
@@ -113,10 +128,6 @@ const AnnouncementLog::Entry* AnnouncementLog::find_entry(AnnouncerId announcer_
 const AnnouncementLog::Entry* AnnouncementLog::find_next_change(uint64_t version) const {
   const auto change = changes_.upper_bound(version);
   return change == changes_.end() ? nullptr : find_entry(change->second);
-}
-
-size_t AnnouncementLog::count_announced_routers() const {
-  return std::ranges::count(std::views::values(entries_), false, &Entry::is_withdrawn);
 }
 
 void AnnouncementLog::record_change(AnnouncerId announcer_id, Entry& entry) {

@@ -25,15 +25,19 @@ class AnnouncementLog {
 
   void add_announcement(TimePoint now, const AnnouncementPointer& announcement,
                         std::optional<FaceId> source_face_id);
-  void add_withdrawal(TimePoint now, const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
 
-  /// Withdraws the announcements that the neighbor on `face_id` has both validated and sent.
-  void withdraw_validations(TimePoint now, FaceId face_id, const NodeCertificate& neighbor);
+  /// The entry stays until it expires, so that a neighbor with an old log cannot bring it back.
+  void add_withdrawal(const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
+
+  void withdraw_validations(NodeId validator_id);
+
+  /// Withdraws the announcements of the address of `claim` by other runs.
+  void withdraw_other_runs(const AddressClaim& claim);
   void mark_busy(AnnouncerId announcer_id, TimePoint end_time);
 
   /// Checks all announcements against `root`, and withdraws those with a signer in `revoked_names`. Later
   /// ones of such a signer are dropped.
-  void set_trust(TimePoint now, const RootPointer& root, std::set<std::string> revoked_names);
+  void set_trust(const RootPointer& root, std::set<std::string> revoked_names);
 
   /// Returns when to call it again.
   TimePoint remove_expired_entries(TimePoint now);
@@ -43,10 +47,12 @@ class AnnouncementLog {
   /// Returns the entry with the lowest version above `version`, or nullptr.
   [[nodiscard]] const Entry* find_next_change(uint64_t version) const;
   [[nodiscard]] uint64_t get_version() const { return version_; }
-  [[nodiscard]] size_t count_announced_routers() const;
+  [[nodiscard]] size_t count_announced_routers() const { return entries_.size() - withdrawn_count_; }
   [[nodiscard]] uint64_t get_drop_count() const { return drop_count_; }
 
  private:
+  void withdraw_entry(AnnouncerId announcer_id, Entry& entry, std::optional<FaceId> source_face_id = {});
+  void remove_entries(const std::function<bool(const Entry&)>& is_selected);
   void record_change(AnnouncerId announcer_id, Entry& entry);
   void stop_referrals(const Entry& entry);
   [[nodiscard]] bool has_revoked_signer(const CheckedAnnouncement& announcement) const;
@@ -56,6 +62,7 @@ class AnnouncementLog {
   std::map<uint64_t, AnnouncerId> changes_;  ///< By Entry::version.
   std::set<std::string> revoked_names_;
   uint64_t version_ = 0;
+  size_t withdrawn_count_ = 0;
   uint64_t drop_count_ = 0;
   TimePoint expiry_check_time_;
 };

@@ -2,14 +2,20 @@
 
 #include "base/log.hpp"
 #include "base/random.hpp"
+#include "discovery/neighbor_monitor.hpp"
 
 namespace rankcast {
 namespace {
 
-// The interval between two claims grows by the first value with each that is not confirmed.
+// The interval between two claims doubles until an announcement is stable. That bounds the flood of a router
+// that keeps stalling.
 constexpr Duration kMinClaimInterval = 1s;
 constexpr Duration kMaxClaimInterval = 30s;
+constexpr Duration kStableAnnouncementTime = 60s;
 constexpr int kClaimCountBeforeWarning = 3;
+
+/// The time in which a new run copies the announcements of its neighbors.
+constexpr Duration kOtherRunCheckDelay = 10s;
 
 /// Forged challenges cannot fill the backlog of the face to the validator.
 constexpr int kMaxProofsPerClaim = 16;
@@ -51,7 +57,7 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
   const RouterLoad load = router_->load_meter.get_load();
   if (load == RouterLoad::kDraining ||
       claim_.signer.certificate_der != faces_->get_options().identity->get_certificate_der())
-    log_->add_withdrawal(now, {announcer_id_, claim_.sequence_number}, std::nullopt);
+    log_->add_withdrawal({announcer_id_, claim_.sequence_number}, std::nullopt);
   if (load == RouterLoad::kDraining || neighbors.empty()) return;
   if (load == RouterLoad::kBusy && now >= busy_report_time_) {
     busy_report_time_ = now + kBusyReportInterval;
@@ -60,16 +66,24 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
                            encode_discovery_message(BusyReport{announcer_id_}));
   }
 
-  // Only the validator withdraws the announcement after a crash of this router, so a lost validator is
-  // replaced.
+  // No node withdraws an earlier run that has ended together with its validator and all neighbors of that.
+  if (now >= other_run_check_time_) {
+    other_run_check_time_ = kNoDeadline;
+    log_->withdraw_other_runs(claim_);
+  }
+
+  // The validator withdraws the announcement after a crash of this router, so a lost validator is replaced.
   if (is_announced() && log_->find_entry(announcer_id_)->announcement->get_claim() == claim_) {
     unconfirmed_claim_count_ = 0;
-    if (now < claim_time_ + (kAnnouncementLifetime / 2) &&
-        std::ranges::count(neighbors, *validator_face_id_) > 0)
+    if (now >= claim_time_ + kStableAnnouncementTime) recent_claim_count_ = 0;
+    if (validator_face_id_ && std::ranges::count(neighbors, *validator_face_id_) > 0)
+      validator_response_time_ = now;
+    if (now < claim_time_ + (kAnnouncementLifetime / 2) && validator_face_id_ &&
+        now < validator_response_time_ + kValidatorTimeout)
       return;
   }
-  if (now < claim_time_ + std::clamp(unconfirmed_claim_count_ * kMinClaimInterval, kMinClaimInterval,
-                                     kMaxClaimInterval))
+  if (now < claim_time_ +
+                std::min(apply_doublings(kMinClaimInterval, recent_claim_count_ - 1, 5), kMaxClaimInterval))
     return;
   send_claim(now, neighbors[claim_.sequence_number % neighbors.size()]);
 }
@@ -97,13 +111,18 @@ void Announcer::send_claim(TimePoint now, FaceId face_id) {
                 "no neighbor reaches this router at --public-address {}, so no client is referred to it",
                 claim_.address.to_string());
   }
-  ++claim_.sequence_number;
+  if (++claim_.sequence_number == 1) other_run_check_time_ = now + kOtherRunCheckDelay;
+  ++recent_claim_count_;
   sign_claim(claim_, *faces_->get_options().identity);
   announcer_id_ = claim_.get_announcer_id();
   validator_face_id_ = face_id;
   remaining_proof_count_ = kMaxProofsPerClaim;
-  claim_time_ = now;
+  claim_time_ = validator_response_time_ = now;
   faces_->send_message(face_id, MessageChannel::kDiscovery, encode_discovery_message(claim_));
+}
+
+void Announcer::handle_face_down(FaceId face_id) {
+  if (validator_face_id_ == face_id) validator_face_id_.reset();
 }
 
 void Announcer::handle_challenge(const AddressChallenge& challenge) {

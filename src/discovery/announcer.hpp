@@ -24,6 +24,7 @@ class Announcer {
   /// Returns a report if the load has changed, or if the last report is about to expire.
   std::optional<LoadReport> make_load_report(TimePoint now);
   void handle_challenge(const AddressChallenge& challenge);
+  void handle_face_down(FaceId face_id);
 
   /// Returns whether a neighbor has confirmed the public address, and nobody has withdrawn it.
   [[nodiscard]] bool is_announced() const;
@@ -37,6 +38,9 @@ class Announcer {
   AddressClaim claim_;
   AnnouncerId announcer_id_{};
   std::optional<FaceId> validator_face_id_;
+  TimePoint validator_response_time_;
+  TimePoint other_run_check_time_ = kNoDeadline;
+  int recent_claim_count_ = 0;  ///< Since an announcement has last outlasted kStableAnnouncementTime.
   int unconfirmed_claim_count_ = 0;
   int remaining_proof_count_ = 0;
   TimePoint claim_time_ = TimePoint::min();

@@ -13,12 +13,15 @@ constexpr Duration kLoadUpdateInterval = 100ms;
 
 }  // namespace
 
-DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router)
+DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router,
+                               std::function<bool(FaceId)> is_upstream_face)
     : faces_(&faces),
       router_(router),
+      is_upstream_face_(std::move(is_upstream_face)),
       log_(router != nullptr ? &router->referral_table : nullptr),
       load_log_(log_, router != nullptr ? &router->referral_table : nullptr),
-      validator_(faces, log_) {
+      validator_(faces, log_),
+      neighbor_monitor_(faces) {
   if (router != nullptr && router->options.public_address) announcer_.emplace(faces, log_, *router);
   faces.add_listener(*this);
 }
@@ -32,7 +35,9 @@ bool DiscoveryAgent::handle_challenge(ByteSpan datagram) {
 TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
   const RevocationList& revocations = faces_->get_revocations();
   if (std::exchange(trust_revision_, revocations.get_revision()) != revocations.get_revision())
-    log_.set_trust(now, faces_->get_trusted_roots(), revocations.list_revoked_names());
+    log_.set_trust(faces_->get_trusted_roots(), revocations.list_revoked_names());
+  const TimePoint loss_time = neighbor_monitor_.poll(
+      now, [&](NodeId node_id, const auto& face_ids) { handle_neighbor_loss(node_id, face_ids); });
   if (announcer_ && now >= announcement_time_) {
     announcement_time_ = now + kAnnouncementCheckInterval;
     announcer_->update_announcement(now, list_responding_neighbors());
@@ -42,11 +47,10 @@ TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
   if (std::exchange(flooded_version_, log_.get_version()) != log_.get_version() || now >= flood_time_) {
     flood_time_ = kNoDeadline;
     for (const FaceId face_id : list_responding_neighbors()) {
-      if (!send_changes(now, face_id, sent_versions_.at(face_id).announcements))
-        flood_time_ = now + kFloodRetryInterval;
+      if (!send_changes(now, face_id, sent_versions_.at(face_id))) flood_time_ = now + kFloodRetryInterval;
     }
   }
-  return std::min({announcement_time_, flood_time_, validator_.poll(now, sink),
+  return std::min({announcement_time_, flood_time_, loss_time, validator_.poll(now, sink),
                    log_.remove_expired_entries(now), load_log_.remove_expired_entries(now),
                    send_load_updates(now),
                    announcer_ ? announcer_->check_second_address(now, sink) : kNoDeadline});
@@ -69,16 +73,17 @@ TimePoint DiscoveryAgent::send_load_updates(TimePoint now) {
   return load_update_time_;
 }
 
-bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version) {
-  while (const AnnouncementLog::Entry* entry = log_.find_next_change(sent_version)) {
+bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, SentVersions& sent) {
+  while (const AnnouncementLog::Entry* entry = log_.find_next_change(sent.announcements)) {
     if (faces_->get_message_backlog(face_id) > kMaxFloodBacklogBytes) return false;
-    sent_version = entry->version;
-    if (entry->source_face_id == face_id || now >= entry->expiry_time) continue;
-    const auto& [claim, validator, lifetime] = entry->announcement->get_announcement();
+    sent.announcements = entry->version;
+    const bool is_from_neighbor = entry->source_face_id == face_id && entry->version > sent.session_start;
+    if (is_from_neighbor || now >= entry->expiry_time) continue;
+    const auto& [claim, validator, lifetime, validator_id] = entry->announcement->get_announcement();
     if (entry->is_withdrawn()) {
       send_message(face_id, Withdrawal{claim.get_announcer_id(), claim.sequence_number});
     } else {
-      send_message(face_id, Announcement{claim, validator, entry->expiry_time - now});
+      send_message(face_id, Announcement{claim, validator, entry->expiry_time - now, validator_id});
     }
   }
   return true;
@@ -87,22 +92,24 @@ bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, uint64_t& sent_
 void DiscoveryAgent::handle_face_up(TimePoint now, FaceId face_id) {
   const FaceInfo& face = *faces_->find_face(face_id);
   const bool is_daemon = face.remote_role == Role::kRouter || face.remote_role == Role::kOrigin;
-  if (is_daemon && face.remote_node_id != faces_->get_options().node_id) sent_versions_[face_id] = {};
-  if (is_daemon && !face.is_outgoing && face.remote_certificate)
-    child_certificates_[face_id] = *face.remote_certificate;
+  if (!is_daemon || face.remote_node_id == faces_->get_options().node_id) return;
+  sent_versions_[face_id] = {.session_start = log_.get_version()};
+  neighbor_monitor_.add_face(face_id);
   handle_face_liveness(now, face_id, FaceState::kUp);
 }
 
 void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
-  if (sent_versions_.erase(face_id) > 0) handle_neighbor_loss(now, face_id);
-  child_certificates_.erase(face_id);
+  if (sent_versions_.erase(face_id) == 0) return;
+  if (announcer_) announcer_->handle_face_down(face_id);
+  if (const auto node_id = neighbor_monitor_.remove_face(now, face_id))
+    validator_.withdraw_confirmation(*node_id);
 }
 
-// A child can fail together with the routers that it has validated. Those that run announce themselves again.
-void DiscoveryAgent::handle_neighbor_loss(TimePoint now, FaceId face_id) {
-  validator_.handle_face_loss(now, face_id);
-  if (const auto child = child_certificates_.find(face_id); child != child_certificates_.end())
-    log_.withdraw_validations(now, face_id, child->second);
+// A neighbor can fail together with the routers that it has validated. Those that run announce themselves
+// again. The loss of an upstream neighbor is more likely that of this node's own link.
+void DiscoveryAgent::handle_neighbor_loss(NodeId node_id, const std::set<FaceId>& face_ids) {
+  validator_.withdraw_confirmation(node_id);
+  if (std::ranges::none_of(face_ids, is_upstream_face_)) log_.withdraw_validations(node_id);
 }
 
 // With its previous root, the neighbor may have dropped announcements that it could not verify.
@@ -112,9 +119,9 @@ void DiscoveryAgent::handle_certificate_change(FaceId face_id) {
   flood_time_ = TimePoint::min();
 }
 
-void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) {
+void DiscoveryAgent::handle_face_liveness(TimePoint now, FaceId face_id, FaceState /*state*/) {
   if (!sent_versions_.contains(face_id)) return;
-  if (state == FaceState::kSilent) handle_neighbor_loss(now, face_id);
+  neighbor_monitor_.update_liveness(now, face_id);
   flood_time_ = now;
   flooded_load_version_ = 0;
   if (announcer_) announcement_time_ = now;
@@ -136,7 +143,7 @@ void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChanne
         std::make_shared<const CheckedAnnouncement>(std::move(*announcement), faces_->get_trusted_roots()),
         face_id);
   } else if (const auto* withdrawal = std::get_if<Withdrawal>(&*message)) {
-    log_.add_withdrawal(now, *withdrawal, face_id);
+    log_.add_withdrawal(*withdrawal, face_id);
   } else if (auto* claim = std::get_if<AddressClaim>(&*message)) {
     validator_.handle_claim(now, face_id, std::move(*claim));
   } else if (const auto* proof = std::get_if<AddressProof>(&*message)) {

@@ -6,13 +6,15 @@
 
 #include "discovery/address_validator.hpp"
 #include "discovery/announcer.hpp"
+#include "discovery/neighbor_monitor.hpp"
 
 namespace rankcast {
 
 class DiscoveryAgent final : private FaceListener {
  public:
   /// Registers itself with `faces`. `router` is nullptr on an origin, which only validates and relays.
-  DiscoveryAgent(FaceTable& faces, RouterDiscovery* router);
+  /// `is_upstream_face` returns whether a neighbor is closer to the origins than this node.
+  DiscoveryAgent(FaceTable& faces, RouterDiscovery* router, std::function<bool(FaceId)> is_upstream_face);
 
   /// Returns false, and does nothing, unless `datagram` is an AddressChallenge.
   bool handle_challenge(ByteSpan datagram);
@@ -29,6 +31,8 @@ class DiscoveryAgent final : private FaceListener {
   struct SentVersions {
     uint64_t announcements = 0;
     uint64_t loads = 0;
+    uint64_t session_start =
+        0;  ///< Of the announcements. The neighbor may have lost what it has sent earlier.
   };
 
   void handle_face_up(TimePoint now, FaceId face_id) override;
@@ -36,25 +40,26 @@ class DiscoveryAgent final : private FaceListener {
   void handle_certificate_change(FaceId face_id) override;
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
-  void handle_neighbor_loss(TimePoint now, FaceId face_id);
+  void handle_neighbor_loss(NodeId node_id, const std::set<FaceId>& face_ids);
   void handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report);
   [[nodiscard]] std::vector<FaceId> list_responding_neighbors() const;
   void send_message(FaceId face_id, const DiscoveryMessage& message);
 
   /// Returns whether the neighbor has been sent the whole log.
-  bool send_changes(TimePoint now, FaceId face_id, uint64_t& sent_version);
+  bool send_changes(TimePoint now, FaceId face_id, SentVersions& sent);
 
   /// Returns when to call it again.
   TimePoint send_load_updates(TimePoint now);
 
   FaceTable* faces_;
   RouterDiscovery* router_;
+  std::function<bool(FaceId)> is_upstream_face_;
   AnnouncementLog log_;
   LoadLog load_log_;
   AddressValidator validator_;
+  NeighborMonitor neighbor_monitor_;
   std::optional<Announcer> announcer_;
-  std::map<FaceId, SentVersions> sent_versions_;          ///< For each face to a router or an origin.
-  std::map<FaceId, NodeCertificate> child_certificates_;  ///< For the incoming ones among them.
+  std::map<FaceId, SentVersions> sent_versions_;  ///< For each face to a router or an origin.
   uint64_t flooded_version_ = 0;
   uint64_t flooded_load_version_ = 0;
   TimePoint load_update_time_;  ///< The earliest time of the next one.

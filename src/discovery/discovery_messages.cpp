@@ -7,6 +7,8 @@
 namespace rankcast {
 namespace {
 
+constexpr uint64_t kValidatorIdField = 1;
+
 void write_referred_router(ByteWriter& writer, const ReferredRouter& router) {
   write_socket_address(writer, router.address);
   write_flag(writer, router.is_remote);
@@ -26,6 +28,8 @@ void write_fields(ByteWriter& writer, const Announcement& announcement) {
   write_claim(writer, announcement.claim);
   write_certified_signature(writer, announcement.validator);
   writer.write_varint(announcement.lifetime / 1s);
+  if (announcement.validator_id)
+    write_varint_extension(writer, kValidatorIdField, static_cast<uint64_t>(*announcement.validator_id));
 }
 
 void write_fields(ByteWriter& writer, const Withdrawal& withdrawal) {
@@ -72,6 +76,15 @@ LoadReport read_load_report(ByteReader& reader) {
            reader.read_varint(), read_flag(reader), read_flag(reader), read_flag(reader)}};
 }
 
+Announcement read_announcement(ByteReader& reader) {
+  Announcement announcement{read_claim(reader), read_certified_signature(reader),
+                            std::chrono::seconds(reader.read_varint<uint32_t>(kAnnouncementLifetime / 1s))};
+  read_extensions(reader, [&](uint64_t type, ByteReader& field) {
+    if (type == kValidatorIdField) announcement.validator_id = NodeId{field.read_varint()};
+  });
+  return announcement;
+}
+
 ReferredRouter read_referred_router(ByteReader& reader) {
   return {read_socket_address(reader), read_flag(reader)};
 }
@@ -86,8 +99,7 @@ std::optional<DiscoveryMessage> read_discovery_message(ByteReader& reader) {
     case 2:
       return AddressProof{reader.read_integer<uint64_t>()};
     case 3:
-      return Announcement{read_claim(reader), read_certified_signature(reader),
-                          std::chrono::seconds(reader.read_varint<uint32_t>(kAnnouncementLifetime / 1s))};
+      return read_announcement(reader);
     case 4:
       return Withdrawal{AnnouncerId{reader.read_integer<uint64_t>()}, reader.read_varint()};
     case 5:

@@ -28,7 +28,10 @@ ServingWorker::ServingWorker(const FaceTableOptions& face_options, ContentStore&
                       [this](FaceId face_id) { return count_waiting_interests(face_id); }) {
   faces_.set_interest_handler(*this);
   faces_.add_listener(*this);
-  if (worker_index_ == 0) discovery_agent_ = std::make_unique<DiscoveryAgent>(faces_, &discovery);
+  if (worker_index_ != 0) return;
+  discovery_agent_ = std::make_unique<DiscoveryAgent>(faces_, &discovery, [this](FaceId face_id) {
+    return forwarder_->get_routing_agent().is_upstream_face(face_id);
+  });
 }
 
 void ServingWorker::attach_forwarder(Forwarder& forwarder) {

@@ -214,7 +214,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   ContentStore cache_{options_.cache_size_bytes, 1, 0};
   FaceTable faces_;
   RoutingAgent routing_;
-  DiscoveryAgent discovery_{faces_, nullptr};
+  DiscoveryAgent discovery_{faces_, nullptr, [](FaceId) { return false; }};
   SurveyRelay surveys_{faces_};
   RecordWriter writer_;
   RevocationStore revocations_;

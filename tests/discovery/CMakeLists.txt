@@ -1,1 +1,1 @@
-rankcast_add_test(discovery rankcast_simulator)
+rankcast_add_test(discovery rankcast_routing_network rankcast_simulator)

@@ -69,7 +69,7 @@ TEST_F(ReferralTest, NamesTheAddressOfTheClientsIpVersion) {
   EXPECT_THAT(refer_client().routers, ElementsAre(ReferredRouter{make_address(1)}));
   for (const IpAddress& ip : {client_ip, IpAddress{{0x20, 0x02}}})
     EXPECT_THAT(make_referral(now, router, ip, random).routers, ElementsAre(ReferredRouter{ipv6_address}));
-  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  log.add_withdrawal({announcer_id, 1}, std::nullopt);
   EXPECT_THAT(make_referral(now, router, client_ip, random).routers, IsEmpty());
 
   Announcement changed = announcement;
@@ -120,26 +120,26 @@ TEST_F(ReferralTest, ForgedSequenceNumberNeitherBlocksNorReplacesAnAnnouncement)
 
 TEST_F(ReferralTest, WithdrawalHoldsUntilANewerAnnouncementWhichExpires) {
   const AnnouncerId announcer_id = add_announcement(make_announcement(1, 24));
-  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  log.add_withdrawal({announcer_id, 1}, std::nullopt);
   add_announcement(make_announcement(1, 24));
   EXPECT_THAT(refer_client().routers, IsEmpty());
   add_announcement(make_announcement(1, 24, 2));
-  log.add_withdrawal(now, {announcer_id, 1}, std::nullopt);
+  log.add_withdrawal({announcer_id, 1}, std::nullopt);
   EXPECT_EQ(refer_client().routers.size(), 1);
   log.remove_expired_entries(now + kAnnouncementLifetime);
   EXPECT_THAT(refer_client().routers, IsEmpty());
 }
 
-TEST_F(ReferralTest, LossOfANeighborWithdrawsOnlyWhatItHasValidatedAndSent) {
-  const auto receive_announcement = [&](const Announcement& announcement, FaceId face_id) {
-    log.add_announcement(now, std::make_shared<CheckedAnnouncement>(announcement, validator), face_id);
-  };
-  Announcement relayed = make_announcement(2, 24);
-  relayed.validator = countersign_claim(relayed.claim, *make_identity(98));
-  receive_announcement(make_announcement(1, 24), FaceId{7});
-  receive_announcement(relayed, FaceId{7});
-  receive_announcement(make_announcement(3, 24), FaceId{8});
-  log.withdraw_validations(now, FaceId{7}, validator->get_certificate());
+TEST_F(ReferralTest, LossOfANeighborWithdrawsOnlyWhatThatRunHasValidated) {
+  for (uint8_t number = 1; number <= 3; ++number) {
+    Announcement announcement = make_announcement(number, 24);
+    if (number < 3) announcement.validator_id = NodeId{number};
+    EXPECT_EQ(parse_discovery_message_as<Announcement>(MessageChannel::kDiscovery,
+                                                       encode_discovery_message(announcement)),
+              announcement);
+    add_announcement(announcement);
+  }
+  log.withdraw_validations(NodeId{1});
   EXPECT_THAT(refer_client().routers, testing::UnorderedElementsAre(ReferredRouter{make_address(2)},
                                                                     ReferredRouter{make_address(3)}));
 }
