@@ -8,7 +8,8 @@ from harness import RANKCAST, Content, run_command, wait_until
 from harness.studio import Studio
 
 CHANNEL = "/game/stable"
-RELEASE_VARIABLES = {"0.2.0": "RANKCAST_3E2D03F", "0.3.0": "RANKCAST_968C958", "0.4.0": "RANKCAST_342685E3"}
+RELEASE_VARIABLES = {"0.2.0": "RANKCAST_3E2D03F", "0.3.0": "RANKCAST_968C958", "0.4.0": "RANKCAST_342685E3",
+                     "0.5.0": "RANKCAST_FE78E7EC"}
 
 
 @pytest.fixture(params=RELEASE_VARIABLES)
@@ -88,7 +89,7 @@ def test_both_releases_alternately_update_one_output(network, released_program, 
         studio.install_version(version)
 
 
-@pytest.mark.parametrize("released_program", ["0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("released_program", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_upgraded_network_keeps_its_stores_cache_installation_and_preload(network, released_program):
     """test_upgrade.py and test_stored_releases.py cover the data of 0.2.0."""
     studio = start_studio(network, released_program, "origin router publisher console")

@@ -1,4 +1,4 @@
-"""A network of release 0.4.0 is upgraded one node at a time, while consoles of both releases load it."""
+"""A network of an earlier release is upgraded one node at a time, while consoles of both releases load it."""
 import contextlib
 import functools
 import itertools
@@ -122,8 +122,9 @@ class Launcher:
                                                           routers=self._routers)["name"]
 
 
-def test_no_fetch_fails_and_all_stored_data_opens(network):
-    released_program = os.environ.get("RANKCAST_342685E3") or pytest.skip("needs RANKCAST_342685E3")
+@pytest.mark.parametrize("variable", ["RANKCAST_342685E3", "RANKCAST_FE78E7EC"], ids=["0.4.0", "0.5.0"])
+def test_no_fetch_fails_and_all_stored_data_opens(network, variable):
+    released_program = os.environ.get(variable) or pytest.skip(f"needs {variable}")
     programs = [released_program, RANKCAST]
     network.programs = dict.fromkeys(network.programs, released_program)
     fleet = Fleet(network)

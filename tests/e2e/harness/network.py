@@ -161,10 +161,11 @@ class Network(contextlib.ExitStack):
         return Content(name or f"/test/{path.name}", path)
 
     def start_publish(self, content, *arguments, origins=None, keys=None, namespace=None, component="game"):
-        """A directory gets the statement of `component`, unless that is None or an earlier release runs."""
+        """A directory gets the statement of `component`, unless that is None or the release lacks them."""
         keys = keys or self.keys
         origin_arguments = repeat_option("--origin", origins or self.origins)
-        if component and os.path.isdir(content.path) and self.programs["publisher"] == RANKCAST:
+        has_statements = self.programs["publisher"] in (RANKCAST, os.environ.get("RANKCAST_FE78E7EC"))
+        if component and os.path.isdir(content.path) and has_statements:
             arguments += ("--product", "starfall", "--component", component)
         return self.start_process(
             self.programs["publisher"], "publish", content.path, content.name, *origin_arguments, "--key",
