@@ -8,7 +8,6 @@ has the files of the version that is 12 back.
 Expected: after the fetch, it has only the new bundle.
 
 With CONTROL=1, that version is 5 back.
-It runs only with RANKCAST_MANUAL_CASES=1, because its data is too large for CI.
 """
 
 from pathlib import Path

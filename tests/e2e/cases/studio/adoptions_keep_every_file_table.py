@@ -7,7 +7,6 @@ Trigger: a version adopts 30 versions of 20,000 files.
 Expected: the publish needs at most twice the memory of one that adopts 2.
 
 With CONTROL=1, the versions have 100 files.
-It runs only with RANKCAST_MANUAL_CASES=1, because its data is too large for CI.
 """
 
 from harness import create_network, report_result, require_success

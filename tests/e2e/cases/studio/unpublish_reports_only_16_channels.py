@@ -7,7 +7,6 @@ Trigger: 20 regional channels switch at the release of one version, which is the
 Expected: the warnings name every channel, or say that there are further ones.
 
 With CONTROL=1, there are 10 channels.
-It runs only with RANKCAST_MANUAL_CASES=1, because its data is too large for CI.
 """
 
 import re
