@@ -85,6 +85,22 @@ NameInfo make_name_info(const Manifest& manifest, const std::optional<TreeSummar
   return info;
 }
 
+/// Selects the staged versions that are `withdrawn`, or whose name `manifest` has published again. One with a
+/// damaged source can be any version.
+PublicationFilter select_obsolete_publications(const Manifest* manifest, uint64_t sequence_number,
+                                               const std::optional<ContentReference>& withdrawn) {
+  const auto published = manifest != nullptr ? std::optional(get_reference(*manifest)) : std::nullopt;
+  return [=](const StagedPublication& staged) {
+    const ContentReference& version = staged.version;
+    if (staged.is_damaged) return withdrawn || published;
+    // An outdated router can have an earlier build of the name, or the withdrawal of one.
+    return sequence_number >= staged.sequence_number &&
+           ((withdrawn && withdrawn->name == version.name &&
+             (!withdrawn->content_id || withdrawn == version)) ||
+            (published && published->name == version.name && published != version));
+  };
+}
+
 }  // namespace
 
 void validate_rate_limit(std::optional<double> rate_limit_bps) {
@@ -113,9 +129,8 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
     prerelease_check_.emplace(file_system_, executor_, changed_output_path_);
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
-    if (!changed_output_path_.empty() && check_staged_publications(&manifest, sequence_number, std::nullopt))
-      std::ignore =
-          remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords);
+    if (!changed_output_path_.empty())
+      std::ignore = unstage_versions(select_obsolete_publications(&manifest, sequence_number, std::nullopt));
   };
   connection.start_fetch(fetch_options, output_ ? static_cast<FetchOutput&>(*output_) : empty_output_);
   initial_counters_ = connection.get_node().get_counters();
@@ -168,60 +183,67 @@ FetchSession::~FetchSession() try {
   // The outcome is delivered only after the removal of a preload, which can take seconds.
   if (reports_displaced_paths_) clear_displacement_log(file_system_, changed_output_path_);
   output_.reset();  // It has the locks.
-  if (obsolete_scope_) {
-    std::ignore = remove_partial_fetch(file_system_, changed_output_path_,
-                                       static_cast<uint64_t>(generate_node_id()), *obsolete_scope_);
+  if (is_obsolete_) {
+    std::ignore =
+        remove_partial_fetch(file_system_, changed_output_path_, static_cast<uint64_t>(generate_node_id()),
+                             obsolete_scope_, is_obsolete_);
   }
 } catch (const std::exception&) {
   return;  // Without memory, the files stay, as they do after a kill.
 }
 
-bool FetchSession::check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
-                                             const std::optional<ContentReference>& withdrawn) {
-  bool is_replaced = false;
-  for (const StagedPublication& staged : list_staged_publications(file_system_, changed_output_path_)) {
-    const ContentReference& version = staged.version;
-    // An outdated router can have an earlier build of the name, or the withdrawal of one.
-    const bool is_obsolete =
-        sequence_number >= staged.sequence_number &&
-        ((withdrawn && withdrawn->name == version.name && (!withdrawn->content_id || withdrawn == version)) ||
-         (manifest != nullptr && manifest->name == version.name && get_reference(*manifest) != version));
-    is_replaced |= is_obsolete && !staged.is_parked;
-    if (!is_obsolete || !staged.is_parked) continue;
-    if (const auto path = find_withdrawal_path(file_system_, staged.directory))
-      create_withdrawal_file(file_system_, *path);
-  }
-  return is_replaced;
+Result<bool> FetchSession::mark_staged_versions(const PublicationFilter& is_obsolete) {
+  auto publications = list_staged_publications(file_system_, changed_output_path_);
+  RANKCAST_RETURN_IF_ERROR(publications);
+  std::erase_if(*publications, std::not_fn(is_obsolete));
+  // The removal, which needs the lock but no free space, follows.
+  for (const StagedPublication& staged : *publications) std::ignore = mark_withdrawn(file_system_, staged);
+  return !publications->empty();
 }
 
-void FetchSession::check_staged_version(const FetchNode& node) {
-  if (changed_output_path_.empty()) return;
+Result<> FetchSession::unstage_versions(const PublicationFilter& is_obsolete) {
+  const Result<bool> has_obsolete = mark_staged_versions(is_obsolete);
+  RANKCAST_RETURN_IF_ERROR(has_obsolete);
+  if (!*has_obsolete) return {};
+  return remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords,
+                              is_obsolete);
+}
+
+Result<> FetchSession::check_staged_versions(const FetchNode& node) {
   const bool is_successful = node.get_result()->has_value();
-  if (is_successful && mode_ == Mode::kStage) return;
+  if (changed_output_path_.empty() || (is_successful && mode_ == Mode::kStage)) return {};
+  const Resolution resolution = node.get_resolution();
   // The resolver has then accepted the withdrawal, whose number is unknown if its signer is not trusted.
-  const bool is_denied = !is_successful && node.get_result()->error().code == ErrorCode::kNotFound &&
-                         !node.get_resolution().manifest;
-  if (check_staged_publications(node.get_resolution().manifest.get(),
-                                is_denied ? UINT64_MAX : node.get_resolution().sequence_number,
-                                node.find_withdrawn_reference())) {
-    // The next fetch resumes an unfinished download of the new build.
-    obsolete_scope_ = is_successful || !node.get_resolution().manifest ? RemovalScope::kStagedVersion
-                                                                       : RemovalScope::kStagingRecords;
-  } else if (is_successful && mode_ == Mode::kInstall && later_version_name_.empty() &&
-             has_staged_source(file_system_, changed_output_path_)) {
-    obsolete_scope_ = RemovalScope::kStagedVersion;
+  const bool is_denied =
+      !is_successful && node.get_result()->error().code == ErrorCode::kNotFound && !resolution.manifest;
+  PublicationFilter is_obsolete = select_obsolete_publications(
+      resolution.manifest.get(), is_denied ? UINT64_MAX : resolution.sequence_number,
+      node.find_withdrawn_reference());
+  if (is_successful && mode_ == Mode::kInstall && later_version_name_.empty()) {
+    const auto status = file_system_.get_status(changed_output_path_);
+    RANKCAST_RETURN_IF_ERROR(status);
+    // The commit of a directory has removed the staged directories that it supersedes.
+    is_obsolete = [is_obsolete, is_directory = status->value_or(FileStatus()).is_directory](
+                      const StagedPublication& staged) {
+      return !is_directory || staged.directory.kind == StagedKind::kFile || is_obsolete(staged);
+    };
   }
+  const Result<bool> has_obsolete = mark_staged_versions(is_obsolete);
+  if (has_obsolete != false) is_obsolete_ = std::move(is_obsolete);
+  // The next fetch resumes an unfinished download of the new build.
+  if (!has_obsolete || (!is_successful && resolution.manifest))
+    obsolete_scope_ = RemovalScope::kStagingRecords;
+  return has_obsolete.map([](bool /*has_obsolete*/) {});
 }
 
 // A wait can last for days, and `commit` can run meanwhile.
-void FetchSession::check_staged_version_during_wait(const FetchNode& node) {
+void FetchSession::check_staged_versions_during_wait(const FetchNode& node) {
   const Resolution resolution = node.get_resolution();
   if (changed_output_path_.empty() || !resolution.is_waiting) return;
   const auto withdrawn = node.find_withdrawn_reference();
   const std::tuple records(resolution.manifest, withdrawn, resolution.sequence_number);
-  if (records == checked_records_) return;
-  if (!check_staged_publications(resolution.manifest.get(), resolution.sequence_number, withdrawn) ||
-      remove_partial_fetch(file_system_, changed_output_path_, 0, RemovalScope::kStagingRecords))
+  if (records != checked_records_ && unstage_versions(select_obsolete_publications(
+                                         resolution.manifest.get(), resolution.sequence_number, withdrawn)))
     checked_records_ = records;
 }
 
@@ -236,12 +258,15 @@ Outcome FetchSession::run_fetch(const std::atomic<bool>& is_cancel_requested,
                                 const std::function<void()>& report_progress) {
   const FetchNode& node = connection_->get_node();
   connection_->run_fetch(is_cancel_requested, [&] {
-    check_staged_version_during_wait(node);
+    check_staged_versions_during_wait(node);
     if (prerelease_check_) advance_prerelease_check(node.get_resolution());
     report_progress();
   });
-  check_staged_version(node);
-  const Result<> result = *node.get_result();
+  Result<> result = *node.get_result();
+  // Success and a withdrawal both tell the caller that no commit installs an obsolete version.
+  if (Result<> staged_result = check_staged_versions(node);
+      !staged_result && (result || result.error().code == ErrorCode::kNotFound))
+    result = std::move(staged_result);
   if (!result)
     return {node.is_cancelled() ? Status::kCancelled : to_status(result.error().code),
             result.error().message};

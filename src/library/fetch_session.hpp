@@ -45,15 +45,16 @@ class FetchSession {
 
   Result<std::unique_ptr<FileOutput>> make_output(const Options& options);
 
-  /// Notes whether the version that an earlier fetch has staged is withdrawn or replaced.
-  void check_staged_version(const FetchNode& node);
-  void check_staged_version_during_wait(const FetchNode& node);
+  /// Notes which of the versions that earlier fetches have staged are withdrawn or replaced.
+  Result<> check_staged_versions(const FetchNode& node);
+  void check_staged_versions_during_wait(const FetchNode& node);
   void advance_prerelease_check(const Resolution& resolution);
 
-  /// Returns whether the staged version is `withdrawn`, or `manifest` has published its name again. It
-  /// marks each parked version for which that holds as withdrawn.
-  bool check_staged_publications(const Manifest* manifest, uint64_t sequence_number,
-                                 const std::optional<ContentReference>& withdrawn);
+  /// Marks the staged versions that `is_obsolete` selects as withdrawn. Returns whether there is one.
+  Result<bool> mark_staged_versions(const PublicationFilter& is_obsolete);
+
+  /// Also removes their records.
+  Result<> unstage_versions(const PublicationFilter& is_obsolete);
 
   TimePoint start_time_ = get_current_time();
   Connection* connection_;
@@ -68,7 +69,10 @@ class FetchSession {
   std::filesystem::path changed_output_path_;  ///< Empty for a mode that writes nothing.
 
   std::tuple<std::shared_ptr<const Manifest>, std::optional<ContentReference>, uint64_t> checked_records_;
-  std::optional<RemovalScope> obsolete_scope_;  ///< What the destructor removes.
+  // What the destructor removes.
+  PublicationFilter is_obsolete_;
+  RemovalScope obsolete_scope_ = RemovalScope::kStagedVersion;
+
   std::optional<TreeSummary> summary_;
   std::shared_ptr<Bytes> data_;
   std::unique_ptr<FileOutput> output_;    ///< Null with Mode::kResolve.

@@ -451,16 +451,8 @@ class RandomUpdateTest : public TreeFixture {
   size_t call_count_ = 0;
 };
 
-std::pair<uint64_t, uint64_t> get_seed_range(uint64_t default_count) {
-  const char* text = std::getenv("RANKCAST_UPDATE_SEEDS");
-  if (text == nullptr) return {0, default_count};
-  const std::string range = text;
-  const uint64_t first_seed = std::stoull(range);
-  return {first_seed, first_seed + std::stoull(range.substr(range.find(',') + 1))};
-}
-
 TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(kDefaultSeedCount);
+  const auto [first_seed, end_seed] = get_seed_range("RANKCAST_UPDATE_SEEDS", kDefaultSeedCount);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
     create_scenario(seed);
@@ -485,7 +477,7 @@ TEST_F(RandomUpdateTest, FaultsAtRandomCallsLoseNoFile) {
 }
 
 TEST_F(RandomUpdateTest, DiskAnomaliesLoseNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(kDefaultSeedCount);
+  const auto [first_seed, end_seed] = get_seed_range("RANKCAST_UPDATE_SEEDS", kDefaultSeedCount);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RANKCAST_UPDATE_SEEDS={},1", seed));
     create_scenario(seed);
@@ -509,7 +501,7 @@ TEST_F(RandomUpdateTest, DiskAnomaliesLoseNoFile) {
 }
 
 TEST_F(RandomUpdateTest, OtherProgramAtEachCallLosesNoFile) {
-  const auto [first_seed, end_seed] = get_seed_range(2);
+  const auto [first_seed, end_seed] = get_seed_range("RANKCAST_UPDATE_SEEDS", 2);
   for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     create_scenario(seed);
     Random random(~seed);

@@ -22,6 +22,14 @@ void PrintTo(const EntryData& entry, std::ostream* stream) {
                          std::hash<std::string>()(entry.bytes));
 }
 
+std::pair<uint64_t, uint64_t> get_seed_range(const char* variable_name, uint64_t default_count) {
+  const char* text = std::getenv(variable_name);
+  if (text == nullptr) return {0, default_count};
+  const std::string range = text;
+  const uint64_t first_seed = std::stoull(range);
+  return {first_seed, first_seed + std::stoull(range.substr(range.find(',') + 1))};
+}
+
 std::string make_random_text(size_t size_bytes, uint64_t seed) {
   std::string text(size_bytes, 0);
   std::ranges::generate(text, Random(seed));

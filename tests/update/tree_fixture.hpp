@@ -26,6 +26,9 @@ void PrintTo(const EntryData& entry, std::ostream* stream);
 /// The entries by their paths. The path "" is the root, and a snapshot of a missing root is empty.
 using Snapshot = std::map<std::string, EntryData>;
 
+/// Returns the first seed and the end. The environment variable can have the form FIRST,COUNT.
+std::pair<uint64_t, uint64_t> get_seed_range(const char* variable_name, uint64_t default_count);
+
 std::string make_random_text(size_t size_bytes, uint64_t seed);
 
 /// Adds the root and the parent directories.

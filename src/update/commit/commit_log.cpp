@@ -5,8 +5,11 @@
 namespace rankcast {
 namespace {
 
-constexpr std::array<std::string_view, 5> kLogNames{kStagedLogName, "commit.restoring", "commit.removing",
+constexpr std::array<std::string_view, 4> kLogNames{"commit.restoring", "commit.removing",
                                                     "commit.installing", "commit.committed"};
+
+/// It exists only while it equals the log.
+constexpr std::string_view kLogCopyName = "commit-copy";
 
 }  // namespace
 
@@ -69,7 +72,7 @@ bool has_unfinished_commit(FileSystem& file_system, const std::filesystem::path&
       CommitLog(file_system, StateDirectory::find_path(file_system, output_path))
           .find_phase()
           .value_or(std::nullopt);
-  return phase > CommitPhase::kStaged && phase < CommitPhase::kCommitted;
+  return phase && phase < CommitPhase::kCommitted;
 }
 
 }  // namespace rankcast

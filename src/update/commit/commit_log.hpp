@@ -9,7 +9,6 @@ namespace rankcast {
 /// All changes of a phase are durable before the next one starts, and are undone before the previous one
 /// does.
 enum class CommitPhase : uint8_t {
-  kStaged,      ///< The output is unchanged.
   kRestoring,   ///< Like kRemoving, but a rollback has started, so an old entry can be a damaged backup.
   kRemoving,    ///< Old entries move to their backup paths.
   kInstalling,  ///< Staged entries move to their paths.

@@ -1,6 +1,7 @@
 #include "update/commit/directory_commit.hpp"
 
 #include "update/commit/partial_downloads.hpp"
+#include "update/commit/staged_versions.hpp"
 #include "update/plan/overridden_files.hpp"
 
 namespace rankcast {
@@ -32,10 +33,6 @@ Result<> DirectoryCommit::commit_plan() {
   RANKCAST_RETURN_IF_ERROR(sync_entries(unsynced_indexes, Verification::kBeforeCommit));
   RANKCAST_RETURN_IF_ERROR(update_removals(Verification::kBeforeCommit));
   if (!plan_->has_changes()) return finish_commit();
-  // A staged version stays ready for another attempt if this one is interrupted here.
-  RANKCAST_RETURN_IF_ERROR(log_.find_phase().and_then([&](std::optional<CommitPhase> phase) {
-    return phase ? log_.write_plan(*phase, *plan_, *index_) : Result<>();
-  }));
   if (Result<> result = set_phase(CommitPhase::kRemoving); !result) {
     // Nothing has moved, and a rollback must not edit the output without a log.
     std::ignore = log_.remove_plan();
@@ -51,14 +48,6 @@ Result<> DirectoryCommit::commit_plan() {
   if (const Result<> rollback = roll_back(); !rollback) {
     result.error().message += fmt::format("\n  the rollback has failed too: {}", rollback.error().message);
   }
-  return result;
-}
-
-Result<> DirectoryCommit::commit_staged_plan() {
-  Result<> result = commit_plan();
-  if (!result && phase_ == CommitPhase::kRestoring && !has_deleted_new_files_ &&
-      !log_.find_phase().value_or(phase_))
-    std::ignore = log_.write_plan(CommitPhase::kStaged, *plan_, *index_);
   return result;
 }
 
@@ -312,6 +301,11 @@ std::vector<size_t> DirectoryCommit::list_unsynced_entries() const {
 Result<> DirectoryCommit::sync_entries(std::span<const size_t> indexes, Verification verification) {
   std::vector<std::filesystem::path> directories;
   if (!plan_->is_first_installation) directories = {plan_->root.path, plan_->root.path.parent_path()};
+  // A probe that returned after a power loss would keep its obsolete directory from being removed.
+  for (const std::string& path : plan_->staging_directories) {
+    if (verification == Verification::kBeforeCommit && !path.empty())
+      directories.push_back(plan_->root.path / path);
+  }
   const auto get_path = [&](size_t position) {
     if (position >= indexes.size()) return directories[position - indexes.size()];
     const TreeEntry& entry = index_->files.get_entries()[indexes[position]];
@@ -354,7 +348,6 @@ Result<> DirectoryCommit::roll_back() {
   Result<> result = undo_changes();
   if (result || result.error().file_cause != FileErrorCause::kNoSpace) return result;
   // Directories need space again. The new version can be fetched again, whereas the output has no whole one.
-  has_deleted_new_files_ = true;
   std::ignore = editor_.delete_new_files(phase_ >= CommitPhase::kInstalling);
   return undo_changes();
 }
@@ -389,7 +382,15 @@ Result<> DirectoryCommit::finish_commit() {
   const TreeIndex* recorded_index = plan_->recorded_index ? &*plan_->recorded_index : index_;
   RANKCAST_RETURN_IF_ERROR(
       write_version_record(*state_, plan_->provenance, plan_->is_uninstall ? nullptr : recorded_index));
-  OverriddenFileStore(*file_system_, output_path).remove_unused_files();
+  const auto staged_versions = remove_staged_versions(*state_, [this](const StagedVersion& staged) {
+    return staged.commit && supersedes_pending_version(plan_->provenance, staged.commit->plan.provenance);
+  });
+  RANKCAST_RETURN_IF_ERROR(staged_versions);
+  std::vector<const FileTable*> staged_tables;
+  for (const StagedVersion& staged : *staged_versions) {
+    if (staged.commit) staged_tables.push_back(&staged.get_index().files);
+  }
+  OverriddenFileStore(*file_system_, output_path).remove_unused_files(staged_tables);
   std::ignore = remove_plan_entries(*state_, *locations_, *plan_);
   return log_.remove_plan();
 }
@@ -429,7 +430,7 @@ Result<RecoveryAction> recover_directory(const StateDirectory& state, StagingLoc
   const auto phase = log.find_phase();
   RANKCAST_RETURN_IF_ERROR(phase);
   Result<RecoveryAction> action = RecoveryAction::kNone;
-  if (*phase > CommitPhase::kStaged) {
+  if (*phase) {
     auto commit = read_stored_commit(state, **phase);
     RANKCAST_RETURN_IF_ERROR(commit);
     if (*commit) {

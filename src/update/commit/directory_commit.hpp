@@ -19,9 +19,6 @@ class DirectoryCommit {
   /// the log remains for recover_commit().
   Result<> commit_plan();
 
-  /// Like commit_plan(), for the plan of CommitPhase::kStaged. After a rollback, the version is staged again.
-  Result<> commit_staged_plan();
-
   /// Completes the commit that was interrupted in `phase` or, if that fails, rolls it back. The error is
   /// ErrorCode::kConflict if another program has destroyed files of both versions.
   Result<RecoveryAction> recover_commit(CommitPhase phase);
@@ -60,7 +57,6 @@ class DirectoryCommit {
   CommitPlan* plan_;
   CommitLog log_;
   OutputEditor editor_;
-  bool has_deleted_new_files_ = false;
   CommitPhase phase_ = CommitPhase::kRemoving;  ///< The latest one that can have changed the output.
 };
 

@@ -83,14 +83,18 @@ void rename_partial_files(FileSystem& file_system, const StagingLocations& locat
   }
 }
 
-Result<> remove_plan_entries(const StateDirectory& state, StagingLocations& locations, const CommitPlan& plan,
-                             const PathList* staged_names) {
+Result<> remove_plan_entries(const StateDirectory& state, StagingLocations& locations,
+                             const CommitPlan& plan) {
   remove_partial_download(state, plan);
-  PathList kept_names = staged_names != nullptr ? *staged_names : PathList();
+  return remove_unlisted_entries(state, locations);
+}
+
+Result<> remove_unlisted_entries(const StateDirectory& state, StagingLocations& locations) {
+  PathList kept_names;
   for (PartialDownload& download : read_partial_downloads(state)) {
     for (auto& [path, name] : download.files) kept_names.insert(std::move(name));
   }
-  if (kept_names.empty() && staged_names == nullptr) return locations.remove_all_entries();
+  if (kept_names.empty()) return locations.remove_all_entries();
   return locations.remove_unused_entries(
       [&](const StagingLocation& /*location*/, std::string_view name) { return kept_names.contains(name); });
 }

@@ -28,10 +28,12 @@ void rename_partial_files(FileSystem& file_system, const StagingLocations& locat
                           const PartialDownload& download, const CommitPlan& plan, const FileTable& files,
                           const PathList& kept_names);
 
-/// Removes the record of `plan`, and then every temporary entry that neither another record nor
-/// `staged_names` lists. These are null unless a version is staged. Unlike the other functions, it reports
-/// errors.
-Result<> remove_plan_entries(const StateDirectory& state, StagingLocations& locations, const CommitPlan& plan,
-                             const PathList* staged_names = nullptr);
+/// Removes every temporary entry that neither a partial download nor a staged version lists. Unlike the
+/// previous functions, it reports errors.
+Result<> remove_unlisted_entries(const StateDirectory& state, StagingLocations& locations);
+
+/// Removes the record of `plan`, and then calls remove_unlisted_entries().
+Result<> remove_plan_entries(const StateDirectory& state, StagingLocations& locations,
+                             const CommitPlan& plan);
 
 }  // namespace rankcast

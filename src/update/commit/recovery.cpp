@@ -9,8 +9,7 @@ Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesy
       file_system.get_link_status(output_path / kUpdateMarkerName) == std::nullopt)
     return RecoveryReport();
   RANKCAST_RETURN_IF_ERROR(phase);
-  if (*phase <= CommitPhase::kStaged && !has_unfinished_commit(file_system, output_path))
-    return RecoveryReport();
+  if (!*phase && !has_unfinished_commit(file_system, output_path)) return RecoveryReport();
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);

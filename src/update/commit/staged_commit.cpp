@@ -1,23 +1,29 @@
 #include "update/commit/staged_commit.hpp"
 
 #include "base/geometry.hpp"
-#include "update/commit/staging_planner.hpp"
+#include "tree/preload_plan.hpp"
+#include "update/commit/staged_versions.hpp"
+#include "update/commit/update_planning.hpp"
 #include "update/commit/version_commit.hpp"
-#include "update/state/parked_versions.hpp"
-#include "update/state/staged_source.hpp"
 #include "update/state/state_file.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr std::string_view kStagedFileRecordName = "staged-file";
-
 tl::unexpected<Error> make_unstaged_error(const std::filesystem::path& output_path) {
   return make_error(ErrorCode::kNotFound, "no version is staged for {}", output_path.string());
 }
 
-Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64_t fetch_id) {
-  ByteReader reader(record);
+tl::unexpected<Error> make_damaged_record_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
+}
+
+Result<> commit_staged_file(const StateDirectory& state, uint64_t fetch_id) {
+  const Result<Bytes> record =
+      read_state_file(state.get_file_system(), state.get_path() / kStagedFileRecordName);
+  RANKCAST_RETURN_IF_ERROR(record);
+  if (record->empty()) return make_damaged_record_error(state.get_path() / kStagedFileRecordName);
+  ByteReader reader(*record);
   const uint64_t size_bytes = reader.read_varint(kMaxContentBytes);
   const Digest file_hash = reader.read_array<kDigestBytes>();
   auto staging = StagingArea::open(state.get_file_system(), state.get_output_path(), fetch_id);
@@ -40,84 +46,86 @@ Result<> commit_staged_file(const StateDirectory& state, ByteSpan record, uint64
                     state.get_output_path().string());
 }
 
-Result<> commit_staged_version(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
-  FileSystem& file_system = state.get_file_system();
-  auto commit = read_stored_commit(state, CommitPhase::kStaged);
-  RANKCAST_RETURN_IF_ERROR(commit);
-  if (*commit) {
-    RANKCAST_RETURN_IF_ERROR(check_staged_source(state, state.get_path()));
-    auto& [plan, index] = **commit;
-    return commit_version(state, locations, index, PlanAge::kStaged, plan);
-  }
-  const Result<RecoveryAction> action = recover_directory(state, locations);
-  RANKCAST_RETURN_IF_ERROR(action);
-  if (*action == RecoveryAction::kCompleted) return {};
-  const std::filesystem::path record_path = state.get_path() / kStagedFileRecordName;
-  const Result<Bytes> record = read_state_file(file_system, record_path);
-  RANKCAST_RETURN_IF_ERROR(record);
-  if (record->empty()) return make_unstaged_error(state.get_output_path());
-  RANKCAST_RETURN_IF_ERROR(check_staged_source(state, state.get_path()));
-  return commit_staged_file(state, *record, fetch_id);
-}
-
-/// Also removes the parked versions that are withdrawn.
-Result<std::vector<std::filesystem::path>> list_valid_parked_directories(const StateDirectory& state) {
-  FileSystem& file_system = state.get_file_system();
-  std::vector<std::filesystem::path> directories;
-  for (const std::filesystem::path& directory : list_parked_directories(file_system, state.get_path())) {
-    if (is_staged_source_withdrawn(file_system, directory)) {
-      RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
-    } else {
-      directories.push_back(directory);
+/// Fails if the output has been removed since the staging of an update, or if a copy with a later version has
+/// replaced it.
+Result<> check_staged_output(const StateDirectory& state, const StagedVersion& staged) {
+  const CommitPlan& plan = staged.commit->plan;
+  const Result<bool> exists = has_output_directory(state.get_file_system(), state.get_output_path());
+  RANKCAST_RETURN_IF_ERROR(exists);
+  if (!*exists) return plan.is_first_installation ? Result<>() : make_unstaged_error(state.get_output_path());
+  const auto records = read_version_records(state.get_file_system(), state.get_output_path());
+  RANKCAST_RETURN_IF_ERROR(records);
+  for (const VersionRecord& record : *records) {
+    // A staged rollback has the name of the version that it replaces.
+    if (!plan.provenance.names.contains(record.provenance.version_name) &&
+        precedes_version(plan.provenance, identify_version(staged.get_index()).hash, record.provenance)) {
+      RANKCAST_RETURN_IF_ERROR(remove_staged_directory(state, staged.directory.path));
+      return make_error(ErrorCode::kNotFound, "{} is no longer staged for {}, which now has the later {}",
+                        plan.name, state.get_output_path().string(), record.provenance.version_name);
     }
-  }
-  return directories;
-}
-
-Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
-  const auto directories = list_valid_parked_directories(state);
-  RANKCAST_RETURN_IF_ERROR(directories);
-  // Components that were staged together can depend on each other.
-  for (const std::filesystem::path& directory : *directories)
-    RANKCAST_RETURN_IF_ERROR(check_staged_source(state, directory));
-  const CommitLog log(state.get_file_system(), state.get_path());
-  Result<> result = commit_staged_version(state, locations, fetch_id);
-  if (!result && result.error().code == ErrorCode::kNotFound && !directories->empty() &&
-      log.find_phase() == std::nullopt)
-    result = {};
-  for (const std::filesystem::path& directory : *directories) {
-    RANKCAST_RETURN_IF_ERROR(result);
-    RANKCAST_RETURN_IF_ERROR(unpark_version(state, directory));
-    result = commit_staged_version(state, locations, fetch_id);
-  }
-  return result;
-}
-
-}  // namespace
-
-Result<> select_staged_version(const StateDirectory& state, const Provenance& provenance) {
-  FileSystem& file_system = state.get_file_system();
-  const auto is_other_component = [&](const CommitPlan& plan) {
-    return plan.provenance.statement && !supersedes_pending_version(provenance, plan.provenance);
-  };
-  const auto staged = read_stored_commit(state, CommitPhase::kStaged);
-  RANKCAST_RETURN_IF_ERROR(staged);
-  if (*staged) {
-    const auto& [plan, index] = **staged;
-    // After a failed commit, the plan can have entries of other components.
-    if (!is_other_component(plan) || plan.recorded_index) return {};
-    RANKCAST_RETURN_IF_ERROR(park_staged_version(state, list_staged_entry_names(index.files, plan)));
-  }
-  const auto directories = list_valid_parked_directories(state);
-  RANKCAST_RETURN_IF_ERROR(directories);
-  for (const std::filesystem::path& directory : *directories) {
-    const auto parked = CommitLog(file_system, directory).read_plan(CommitPhase::kStaged);
-    RANKCAST_RETURN_IF_ERROR(parked);
-    if (!*parked) RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
-    if (*parked && !is_other_component((*parked)->plan)) return unpark_version(state, directory);
   }
   return {};
 }
+
+Result<> check_staged_version(const StateDirectory& state, const StagedVersion& staged) {
+  RANKCAST_RETURN_IF_ERROR(check_staged_source(state, staged.directory.path));
+  if (staged.directory.kind == StagedKind::kFile) return {};
+  return staged.commit ? check_staged_output(state, staged)
+                       : make_damaged_record_error(staged.directory.path / kStagedPlanName);
+}
+
+Result<> commit_staged_version(const StateDirectory& state, StagingLocations& locations,
+                               const StagedVersion& staged, uint64_t fetch_id) {
+  if (!staged.commit) {
+    return commit_staged_file(state, fetch_id).map([&] {
+      std::ignore = remove_staged_directory(state, staged.directory.path);
+    });
+  }
+  Result<CommitPlan> plan = plan_staged_update(state, locations, staged.get_index(), staged.commit->plan,
+                                               staged.commit->index.files);
+  RANKCAST_RETURN_IF_ERROR(plan);
+  return commit_version(state, locations, staged.get_index(), *plan);
+}
+
+/// Without a log, a staged version can repair an output that has parts of two versions.
+Result<RecoveryAction> recover_before_commit(const StateDirectory& state, StagingLocations& locations) {
+  const auto phase = CommitLog(state.get_file_system(), state.get_path()).find_phase();
+  RANKCAST_RETURN_IF_ERROR(phase);
+  const auto directories = list_staged_directories(state.get_file_system(), state.get_path());
+  RANKCAST_RETURN_IF_ERROR(directories);
+  return *phase || directories->empty() ? recover_directory(state, locations) : RecoveryAction::kNone;
+}
+
+Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
+  const Result<RecoveryAction> action = recover_before_commit(state, locations);
+  RANKCAST_RETURN_IF_ERROR(action);
+  Result<> empty_result =
+      *action == RecoveryAction::kCompleted ? Result<>() : make_unstaged_error(state.get_output_path());
+  const auto versions = remove_staged_versions(state, [&](const StagedVersion& staged) {
+    return read_staged_publication(state.get_file_system(), staged.directory)
+        .map([&](const StagedPublication& publication) {
+          if (publication.is_withdrawn && !empty_result) {
+            empty_result = make_error(ErrorCode::kNotFound,
+                                      "{} is no longer staged for {}, because it is withdrawn or replaced",
+                                      to_string(publication.version), state.get_output_path().string());
+          }
+          return publication.is_withdrawn;
+        });
+  });
+  RANKCAST_RETURN_IF_ERROR(versions);
+  if (versions->empty()) return empty_result;
+  if (*action == RecoveryAction::kRolledBack) {
+    return make_error(ErrorCode::kIo, "the interrupted commit of {} has failed, and is rolled back",
+                      state.get_output_path().string());
+  }
+  // Components that were staged together can depend on each other.
+  for (const StagedVersion& staged : *versions) RANKCAST_RETURN_IF_ERROR(check_staged_version(state, staged));
+  for (const StagedVersion& staged : *versions)
+    RANKCAST_RETURN_IF_ERROR(commit_staged_version(state, locations, staged, fetch_id));
+  return {};
+}
+
+}  // namespace
 
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
                             StagingArea& staging, uint64_t size_bytes, const Digest& file_hash,
@@ -126,9 +134,8 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state->get_path()).remove_plan());
-  RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state->get_path() / kParkedDirectoryName));
-  RANKCAST_RETURN_IF_ERROR(remove_staging_records(*state));
-  RANKCAST_RETURN_IF_ERROR(record_source());
+  RANKCAST_RETURN_IF_ERROR(remove_all_staged_directories(*state));
+  RANKCAST_RETURN_IF_ERROR(record_source(state->get_path()));
   return write_state_file(file_system, state->get_path() / kStagedFileRecordName,
                           [&](const BlockHandler& handle_block) {
                             Bytes fields;
@@ -138,32 +145,17 @@ Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path
                           });
 }
 
-Result<> remove_staging_records(const StateDirectory& state) {
-  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedFileRecordName));
-  // Without its source, the record would be committed unchecked.
-  RANKCAST_RETURN_IF_ERROR(state.get_file_system().sync_directory(state.get_path()));
-  return remove_staged_source(state);
-}
-
-Result<> remove_unused_staged_source(const StateDirectory& state) {
-  const auto record = state.get_file_system().get_link_status(state.get_path() / kStagedFileRecordName);
-  RANKCAST_RETURN_IF_ERROR(record);
-  return *record || !has_staged_source(state.get_file_system(), state.get_output_path())
-             ? Result<>()
-             : remove_staged_source(state);
-}
-
 Result<std::vector<std::string>> commit_staged_output(FileSystem& file_system,
                                                       const std::filesystem::path& output_path,
                                                       uint64_t fetch_id) {
-  const auto status = file_system.get_status(StateDirectory::find_path(file_system, output_path));
+  const auto status = StateDirectory::find_checked_path(file_system, output_path)
+                          .and_then(std::bind_front(&FileSystem::get_status, &file_system));
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return make_unstaged_error(output_path);
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);
   Result<> result = commit_staged_versions(*state, locations, fetch_id);
-  if (result) std::ignore = remove_staging_records(*state);
   state->remove_if_empty();
   if (!result && result.error().code == ErrorCode::kIo)
     result.error().message += "\n  a fetch repairs this, and reuses the staged data";

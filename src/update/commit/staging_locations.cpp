@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "client/staging_area.hpp"
+#include "update/commit/staged_versions.hpp"
 #include "update/state/displacement_log.hpp"
-#include "update/state/parked_versions.hpp"
 #include "update/state/state_file.hpp"
 
 namespace rankcast {
@@ -69,10 +69,10 @@ Result<PathList> StagingLocations::read_directory_list() const {
 }
 
 Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
-  const Result<PathList> parked_names = read_parked_names(state_->get_file_system(), state_->get_path());
-  RANKCAST_RETURN_IF_ERROR(parked_names);
+  const Result<PathList> staged_names = read_staged_versions(*state_).map(list_all_entry_names);
+  RANKCAST_RETURN_IF_ERROR(staged_names);
   const NameFilter is_kept = [&](const StagingLocation& location, std::string_view name) {
-    return parked_names->contains(name) || (is_used && is_used(location, name));
+    return staged_names->contains(name) || (is_used && is_used(location, name));
   };
   const auto directories = read_directory_list();
   RANKCAST_RETURN_IF_ERROR(directories);
@@ -119,7 +119,9 @@ Result<> StagingLocations::remove_all_entries() {
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
     RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));
-  if (!list_parked_directories(file_system, state_->get_path()).empty()) return {};
+  const auto staged_directories = list_staged_directories(file_system, state_->get_path());
+  RANKCAST_RETURN_IF_ERROR(staged_directories);
+  if (!staged_directories->empty()) return {};
   // The sweep has skipped a moved directory whose disk is not mounted.
   const auto directories = read_directory_list();
   RANKCAST_RETURN_IF_ERROR(directories);

@@ -41,7 +41,7 @@ class StagingLocations {
   /// Durably lists subdirectories of the output before they get temporary entries.
   [[nodiscard]] Result<> add_directories(std::span<const std::string> directories) const;
 
-  /// Removes the temporary entries, except those that `is_used` selects and those of parked versions.
+  /// Removes the temporary entries, except those that `is_used` selects and those of staged versions.
   /// Backups are displaced instead, so there must be no unfinished commit.
   Result<> remove_unused_entries(const NameFilter& is_used);
 

@@ -2,9 +2,8 @@
 
 #include "client/staging_area.hpp"
 #include "update/commit/directory_commit.hpp"
-#include "update/commit/staged_commit.hpp"
+#include "update/commit/partial_downloads.hpp"
 #include "update/preload/preload_set.hpp"
-#include "update/state/parked_versions.hpp"
 
 namespace rankcast {
 namespace {
@@ -32,7 +31,20 @@ Result<> remove_preload(FileSystem& file_system, const std::filesystem::path& st
   return file_system.sync_directory(state_path);
 }
 
-Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) {
+Result<> remove_selected_versions(const StateDirectory& state, const PublicationFilter& is_removed) {
+  if (!is_removed) return remove_all_staged_directories(state);
+  const auto directories = list_staged_directories(state.get_file_system(), state.get_path());
+  RANKCAST_RETURN_IF_ERROR(directories);
+  for (const StagedDirectory& directory : *directories) {
+    const auto publication = read_staged_publication(state.get_file_system(), directory);
+    RANKCAST_RETURN_IF_ERROR(publication);
+    if (is_removed(*publication)) RANKCAST_RETURN_IF_ERROR(remove_staged_directory(state, directory.path));
+  }
+  return {};
+}
+
+Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope,
+                               const PublicationFilter& is_removed) {
   FileSystem& file_system = state.get_file_system();
   StagingLocations locations(state);
   // The recovery can need its space.
@@ -41,24 +53,18 @@ Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope) 
   const CommitLog log(file_system, state.get_path());
   const Result<RecoveryAction> action = recover_directory(state, locations);
   // Without an unfinished log, no recovery needs the staged files of an output that only a fetch can repair.
-  if (!action && (action.error().code != ErrorCode::kConflict ||
-                  log.find_phase().value_or(CommitPhase::kRemoving) > CommitPhase::kStaged))
+  if (!action && (action.error().code != ErrorCode::kConflict || log.find_phase() != std::nullopt))
     return tl::unexpected(action.error());
-  RANKCAST_RETURN_IF_ERROR(log.remove_plan());
-  RANKCAST_RETURN_IF_ERROR(remove_staging_records(state));
-  if (scope == RemovalScope::kStagedVersionAndPreload) {
-    for (const std::filesystem::path& directory : list_parked_directories(file_system, state.get_path()))
-      RANKCAST_RETURN_IF_ERROR(remove_parked_version(file_system, directory));
-    RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state.get_path() / kParkedDirectoryName));
-  }
-  if (scope != RemovalScope::kStagingRecords) RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
-  if (scope == RemovalScope::kStagedVersionAndPreload) RANKCAST_RETURN_IF_ERROR(action);
-  return {};
+  RANKCAST_RETURN_IF_ERROR(remove_selected_versions(state, is_removed));
+  if (scope == RemovalScope::kStagingRecords) return {};
+  if (scope == RemovalScope::kStagedVersion) return remove_unlisted_entries(state, locations);
+  RANKCAST_RETURN_IF_ERROR(locations.remove_all_entries());
+  return action.map([](RecoveryAction /*action*/) {});
 }
 
 Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::path& output_path,
                                const std::filesystem::path& state_path, RemovalScope scope,
-                               StateLock* preload_lock = nullptr) {
+                               const PublicationFilter& is_removed, StateLock* preload_lock = nullptr) {
   const auto status = file_system.get_status(state_path);
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return {};
@@ -70,7 +76,7 @@ Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::p
     state = StateDirectory::open_path(file_system, output_path, state_path);
   }
   RANKCAST_RETURN_IF_ERROR(state);
-  Result<> result = remove_staged_entries(*state, scope);
+  Result<> result = remove_staged_entries(*state, scope, is_removed);
   if (preload_lock != nullptr) preload_lock->remove_files();
   state->remove_if_empty();
   return result;
@@ -79,7 +85,7 @@ Result<> clear_state_directory(FileSystem& file_system, const std::filesystem::p
 }  // namespace
 
 Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::path& output_path,
-                              uint64_t fetch_id, RemovalScope scope) {
+                              uint64_t fetch_id, RemovalScope scope, const PublicationFilter& is_removed) {
   if (scope == RemovalScope::kStagedVersionAndPreload)
     RANKCAST_RETURN_IF_ERROR(StateDirectory::remove_wait_locks(file_system, output_path));
   const auto preload_lock = scope != RemovalScope::kStagedVersionAndPreload
@@ -87,20 +93,17 @@ Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::pa
                                 : StateDirectory::lock_existing_preload(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(preload_lock);
   const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
-  const auto withdrawal_path = scope == RemovalScope::kStagedVersionAndPreload
-                                   ? std::nullopt
-                                   : find_withdrawal_path(file_system, state_path);
   Result<> result;
   if (scope != RemovalScope::kStagingRecords) result = remove_staged_file(file_system, output_path, fetch_id);
   result = result.and_then([&] {
-    return clear_state_directory(file_system, output_path, state_path, scope, preload_lock->get());
+    return clear_state_directory(file_system, output_path, state_path, scope, is_removed,
+                                 preload_lock->get());
   });
   if (*preload_lock) (*preload_lock)->remove_files();
-  if (!result && withdrawal_path) create_withdrawal_file(file_system, *withdrawal_path);
   if (!result || state_path.parent_path() != output_path) return result;
   // The state directory has moved into the output. The former one need not be writable.
   std::ignore = clear_state_directory(file_system, output_path,
-                                      make_staging_path(output_path, kReservedPathPrefix), scope);
+                                      make_staging_path(output_path, kReservedPathPrefix), scope, is_removed);
   return {};
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "update/commit/directory_commit.hpp"
-#include "update/commit/staged_commit.hpp"
 #include "update/commit/staging_planner.hpp"
 #include "update/commit/version_commit.hpp"
 #include "update/plan/change_planner.hpp"
@@ -94,10 +93,7 @@ Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(plan_changes(file_system, local, *installed, plan));
   RANKCAST_RETURN_IF_ERROR(choose_locations(
       *file_system.confine_changes(output_path, root->relocated_directories), locations, index.files, plan));
-  RANKCAST_RETURN_IF_ERROR(select_staged_version(state, *provenance));
-  RANKCAST_RETURN_IF_ERROR(CommitLog(file_system, state.get_path()).remove_plan());
-  RANKCAST_RETURN_IF_ERROR(remove_unused_staged_source(state));
-  return commit_version(state, locations, index, PlanAge::kCurrent, plan);
+  return commit_version(state, locations, index, plan);
 }
 
 }  // namespace

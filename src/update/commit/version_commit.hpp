@@ -7,6 +7,6 @@ namespace rankcast {
 
 /// It changes `plan`, and blocks. See DirectoryCommit::commit_plan().
 Result<> commit_version(const StateDirectory& state, StagingLocations& locations, const TreeIndex& index,
-                        PlanAge age, CommitPlan& plan);
+                        CommitPlan& plan);
 
 }  // namespace rankcast

@@ -3,12 +3,11 @@
 #include "base/log.hpp"
 #include "update/commit/directory_commit.hpp"
 #include "update/commit/partial_downloads.hpp"
-#include "update/commit/staged_commit.hpp"
+#include "update/commit/staged_versions.hpp"
 #include "update/commit/staging_planner.hpp"
+#include "update/commit/update_planning.hpp"
 #include "update/commit/version_commit.hpp"
 #include "update/outputs/installation.hpp"
-#include "update/plan/change_planner.hpp"
-#include "update/plan/format1_leftovers.hpp"
 #include "update/preload/preload_set.hpp"
 
 namespace rankcast {
@@ -29,33 +28,14 @@ class DirectoryInstallation final : public Installation {
     RANKCAST_RETURN_IF_ERROR(has_output());
     RANKCAST_RETURN_IF_ERROR(open_state());
     if (has_failed_sync_) RANKCAST_RETURN_IF_ERROR(remove_own_entries());
-    // The previous owner of the lock, or the recovery, can have created the output.
-    const Result<bool> exists = has_output();
-    RANKCAST_RETURN_IF_ERROR(exists);
-    const std::filesystem::path provisional_root = state_->get_provisional_root();
-    RANKCAST_RETURN_IF_ERROR(remove_recursively(*file_system_, provisional_root));
-    if (!*exists) RANKCAST_RETURN_IF_ERROR(remove_version_records(*state_));
-    const auto marker = file_system_->get_link_status(output_path_ / kUpdateMarkerName);
-    RANKCAST_RETURN_IF_ERROR(marker);
-    auto installed = read_installed_versions(*file_system_, output_path_, provenance_, index);
-    RANKCAST_RETURN_IF_ERROR(installed);
-    installed_ = std::move(*installed);
-    RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(*file_system_, output_path_, installed_));
-    if (*exists)
-      installed_.provenance.mount_points = list_mount_points(*file_system_, output_path_, index.files);
-    if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_versions(*state_, installed_, index));
-    auto root = *exists ? find_local_root(*file_system_, output_path_, installed_, index)
-                        : LocalRoot{provisional_root};
-    RANKCAST_RETURN_IF_ERROR(root);
-    confined_file_system_ = file_system_->confine_changes(output_path_, root->relocated_directories);
-    plan_ = {.name = name,
-             .provenance = installed_.provenance,
-             .is_first_installation = !*exists,
-             .has_mixed_versions = marker->has_value(),
-             .root = *root,
-             .has_other_versions = !installed_.others.empty()};
-    RANKCAST_RETURN_IF_ERROR(check_staged_component());
-    return root;
+    // The previous owner of the lock, or the recovery, can have changed the output.
+    RANKCAST_RETURN_IF_ERROR(has_output());
+    Result<CommitPlan> plan = begin_plan(*state_, name, provenance_, index, installed_);
+    RANKCAST_RETURN_IF_ERROR(plan);
+    plan_ = std::move(*plan);
+    confined_file_system_ = file_system_->confine_changes(output_path_, plan_.root.relocated_directories);
+    RANKCAST_RETURN_IF_ERROR(load_staged_versions());
+    return plan_.root;
   }
 
   FileStamps read_stamps() override {
@@ -83,10 +63,8 @@ class DirectoryInstallation final : public Installation {
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     const FileTable& files = index_->files;
-    local.detect_fixed_modes();
     if (defers_commit_ && !installed_.others.empty()) invalidate_borrowed_files(local);
-    RANKCAST_RETURN_IF_ERROR(plan_format1_leftovers(*state_, installed_, *index_, plan_));
-    RANKCAST_RETURN_IF_ERROR(plan_changes(*file_system_, local, installed_, plan_));
+    RANKCAST_RETURN_IF_ERROR(plan_update(*state_, installed_, local, plan_));
     std::vector<PartialDownload> own_downloads = take_own_downloads();
     kept_version_name_ = find_kept_version(local);
     plan_.overlay_bytes = count_overlay_bytes(installed_, files);
@@ -98,13 +76,15 @@ class DirectoryInstallation final : public Installation {
       std::ignore = file_system_->remove_file(download.record_path);
     }
     RANKCAST_RETURN_IF_ERROR(make_room_beside_partial_downloads());
-    RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_version());
+    RANKCAST_RETURN_IF_ERROR(make_room_beside_staged_versions());
     auto staged_ranges = find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
     RANKCAST_RETURN_IF_ERROR(staged_ranges);
     SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *staged_ranges);
     if (Result<> result = check_volume_space(*file_system_, space.get_volumes()); !result) {
       // With this cause, the caller erases the preload.
-      if (check_space_without_preload(space)) result.error().file_cause = FileErrorCause::kNoSpace;
+      subtract_preload_space(space);
+      if (check_volume_space(*file_system_, space.get_volumes()))
+        result.error().file_cause = FileErrorCause::kNoSpace;
       if (!staged_ranges->empty()) record_partial_download(*state_, plan_, files);
       return tl::unexpected(result.error());
     }
@@ -151,26 +131,28 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<> commit_update(const LocalTree& /*local*/) override {
-    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
-    RANKCAST_RETURN_IF_ERROR(commit_version(*state_, *locations_, *index_, PlanAge::kCurrent, plan_));
+    // The end of the fetch removes a staged single file, with its data.
+    std::erase_if(superseded_versions_, [](const StagedVersion& staged) { return !staged.commit; });
+    RANKCAST_RETURN_IF_ERROR(drop_staged_versions(superseded_versions_));
+    RANKCAST_RETURN_IF_ERROR(adopt_new_output());
+    RANKCAST_RETURN_IF_ERROR(commit_version(*state_, *locations_, *index_, plan_));
     warn_about_kept_version();
     return {};
   }
 
   Result<> defer_update(const TreeIndex& index, const SourceRecorder& record_source) override {
-    if (!deferred_names_.empty()) {
-      const PathList old_names = deferred_names_;
-      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
+    const PathList old_names = superseded_names_;
+    RANKCAST_RETURN_IF_ERROR(drop_staged_versions(superseded_versions_));
+    if (!old_names.empty()) {
       RANKCAST_RETURN_IF_ERROR(
           locations_->remove_unused_entries([&](const StagingLocation& /*location*/, std::string_view name) {
             return !old_names.contains(name);
           }));
     }
-    RANKCAST_RETURN_IF_ERROR(drop_staged_version());
-    RANKCAST_RETURN_IF_ERROR(record_source());
-    remove_partial_download(*state_, plan_);  // The log now lists its files.
+    RANKCAST_RETURN_IF_ERROR(write_staged_version(*state_, plan_, index, record_source));
+    remove_partial_download(*state_, plan_);  // The staged version now lists its files.
     warn_about_kept_version();
-    return CommitLog(*file_system_, state_->get_path()).write_plan(CommitPhase::kStaged, plan_, index);
+    return {};
   }
 
   [[nodiscard]] std::vector<std::string> get_displaced_paths() const override {
@@ -178,7 +160,7 @@ class DirectoryInstallation final : public Installation {
   }
 
   void remove_staged_data() override {
-    if (is_idle() || deferred_commit_) std::ignore = remove_own_entries();
+    if (is_idle()) std::ignore = remove_own_entries();
   }
 
   void remove_empty_staging() override {
@@ -213,72 +195,96 @@ class DirectoryInstallation final : public Installation {
     if (!was_link_ && is_output_link())
       return make_error(ErrorCode::kIo, "cannot write {}: it has become a link during the fetch",
                         output_path_.string());
-    const auto status = file_system_->get_status(output_path_);
-    RANKCAST_RETURN_IF_ERROR(status);
-    RANKCAST_RETURN_IF_ERROR(check_output_link(*file_system_, output_path_));
-    if (!*status || (*status)->is_directory) return status->has_value();
-    return make_error(ErrorCode::kIo, "cannot write {}: the release is a directory, but the output is not",
-                      output_path_.string());
+    return has_output_directory(*file_system_, output_path_);
   }
 
-  /// Locks the state directory, and leaves it without a commit log other than that of `deferred_commit_`.
+  /// Turns a first installation into an update, if the output has been created since the plan.
+  Result<> adopt_new_output() {
+    if (!plan_.is_first_installation) return {};
+    const auto status = file_system_->get_link_status(output_path_);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!status->value_or(FileStatus()).is_directory ||
+        StateDirectory::find_path(*file_system_, output_path_) != state_->get_path())
+      return {};
+    return plan_staged_update(*state_, *locations_, *index_, plan_, index_->files)
+        .map([this](CommitPlan plan) { plan_ = std::move(plan); });
+  }
+
+  /// Locks the state directory, and leaves it without a commit log.
   Result<> open_state() {
     if (!state_) {
       auto state = StateDirectory::open(*file_system_, output_path_);
       RANKCAST_RETURN_IF_ERROR(state);
       locations_.emplace(state_.emplace(std::move(*state)));
     }
+    const CommitLog log(*file_system_, state_->get_path());
     if (const auto action = recover_directory(*state_, *locations_); !action) {
       if (action.error().code != ErrorCode::kConflict) return tl::unexpected(action.error());
       // From here on, only the marker shows that the output is not whole.
       RANKCAST_RETURN_IF_ERROR(create_update_marker(*file_system_, output_path_));
-      const CommitPhase phase = CommitLog(*file_system_, state_->get_path())
-                                    .find_phase()
-                                    .value_or(std::nullopt)
-                                    .value_or(CommitPhase::kStaged);
-      if (const auto commit =
-              read_stored_commit(*state_, std::max(phase, CommitPhase::kRestoring)).value_or(std::nullopt)) {
+      const auto stored_phase = log.find_phase();
+      RANKCAST_RETURN_IF_ERROR(stored_phase);
+      const CommitPhase phase = stored_phase->value_or(CommitPhase::kRestoring);
+      const auto stored_commit = read_stored_commit(*state_, phase);
+      RANKCAST_RETURN_IF_ERROR(stored_commit);
+      if (const std::optional<StoredCommit>& commit = *stored_commit) {
         RANKCAST_RETURN_IF_ERROR(write_mixed_version(
             *state_, commit->plan.provenance, phase == CommitPhase::kInstalling ? &commit->index : nullptr));
         remove_published_backups(*file_system_, *locations_, commit->plan);
       }
     }
-    if (CommitLog(*file_system_, state_->get_path()).find_phase().value_or(std::nullopt) >
-        CommitPhase::kStaged)
-      RANKCAST_RETURN_IF_ERROR(drop_staged_version());
-    RANKCAST_RETURN_IF_ERROR(select_staged_version(*state_, provenance_));
-    auto commit = read_stored_commit(*state_, CommitPhase::kStaged);
-    RANKCAST_RETURN_IF_ERROR(commit);
-    if (!*commit || is_staged_source_withdrawn(*file_system_, state_->get_path()))
-      return drop_staged_version();
-    deferred_commit_ = std::move(*commit);
-    deferred_names_ = list_staged_entry_names(deferred_commit_->index.files, deferred_commit_->plan);
+    return log.remove_plan();
+  }
+
+  /// Returns whether no commit can install `staged` any more.
+  [[nodiscard]] Result<bool> is_staged_version_void(const StagedVersion& staged) const {
+    if (staged.directory.kind == StagedKind::kDirectory && !staged.commit) {
+      log_message(LogLevel::kWarning, "{} is damaged, so its version is no longer staged",
+                  (staged.directory.path / kStagedPlanName).string());
+      return true;
+    }
+    if (staged.commit) {
+      const CommitPlan& plan = staged.commit->plan;
+      if (plan_.is_first_installation && !plan.is_first_installation) return true;
+      // The name has been published again, so the staged build is withdrawn.
+      if (plan.name == plan_.name &&
+          !std::ranges::equal(staged.get_index().files.get_piece_hashes(), index_->files.get_piece_hashes()))
+        return true;
+    }
+    return read_staged_publication(*file_system_, staged.directory).map(&StagedPublication::is_withdrawn);
+  }
+
+  /// Nothing tells whether a version without a statement is of another component. Any installation therefore
+  /// supersedes it, but only a version that replaces it may be staged in its place.
+  Result<> load_staged_versions() {
+    auto versions = remove_staged_versions(
+        *state_, std::bind_front(&DirectoryInstallation::is_staged_version_void, this));
+    RANKCAST_RETURN_IF_ERROR(versions);
+    superseded_versions_.clear();
+    other_staged_versions_.clear();
+    for (StagedVersion& staged : *versions) {
+      const CommitPlan* plan = staged.commit ? &staged.commit->plan : nullptr;
+      const bool is_other =
+          plan != nullptr && !supersedes_pending_version(plan_.provenance, plan->provenance);
+      if (is_other && defers_commit_ && !plan->provenance.statement && plan->has_changes()) {
+        return make_error(
+            ErrorCode::kIo,
+            "{} is staged for {}, and nothing states that {} replaces it; commit or discard it first",
+            plan->name, output_path_.string(), plan_.name);
+      }
+      (is_other && plan->provenance.statement ? other_staged_versions_ : superseded_versions_)
+          .push_back(std::move(staged));
+    }
+    superseded_names_ = list_all_entry_names(superseded_versions_);
     return {};
   }
 
-  /// Its files remain for the next sweep.
-  Result<> drop_staged_version() {
-    RANKCAST_RETURN_IF_ERROR(CommitLog(*file_system_, state_->get_path()).remove_plan());
-    deferred_commit_.reset();
-    deferred_names_.clear();
-    return remove_unused_staged_source(*state_);
-  }
-
-  /// A staged version without a statement is not parked, and only one that supersedes it may replace it.
-  Result<> check_staged_component() {
-    // The name has been published again, so the staged build is withdrawn.
-    if (deferred_commit_ && deferred_commit_->plan.name == plan_.name &&
-        !std::ranges::equal(deferred_commit_->index.files.get_piece_hashes(),
-                            index_->files.get_piece_hashes()))
-      return drop_staged_version();
-    if (!defers_commit_ || !deferred_commit_) return {};
-    const CommitPlan& plan = deferred_commit_->plan;
-    if (!plan.has_changes()) return {};
-    if (supersedes_pending_version(plan_.provenance, plan.provenance)) return {};
-    return make_error(
-        ErrorCode::kIo,
-        "{} is staged for {}, and nothing states that {} replaces it; commit or discard it first", plan.name,
-        output_path_.string(), plan_.name);
+  /// Empties `versions`. Their files remain for the next sweep.
+  Result<> drop_staged_versions(std::vector<StagedVersion>& versions) {
+    for (; !versions.empty(); versions.pop_back())
+      RANKCAST_RETURN_IF_ERROR(remove_staged_directory(*state_, versions.back().directory.path));
+    superseded_names_ = list_all_entry_names(superseded_versions_);
+    return {};
   }
 
   /// A file can be staged in an ancestor of its `path`, which it must not keep from being removed.
@@ -308,7 +314,7 @@ class DirectoryInstallation final : public Installation {
 
   /// Returns the staged names that this fetch neither uses nor removes.
   [[nodiscard]] PathList list_kept_names() const {
-    PathList names = deferred_names_;
+    PathList names = superseded_names_;
     names.insert(other_download_names_.begin(), other_download_names_.end());
     return names;
   }
@@ -333,9 +339,10 @@ class DirectoryInstallation final : public Installation {
     return has_spool() && has_space() == false ? file_system_->remove_file(get_spool_path()) : Result<>();
   }
 
-  /// A staged version stays until this one is complete, unless this one needs its files or their space.
-  Result<> make_room_beside_staged_version() {
-    if (!deferred_commit_) return {};
+  /// A staged version stays until this one is complete, unless this one needs its files or their space. Only
+  /// an installation takes the space of other components, because a commit would then omit them.
+  Result<> make_room_beside_staged_versions() {
+    if (superseded_versions_.empty() && other_staged_versions_.empty()) return {};
     const FileTable& files = index_->files;
     const auto resumable_ranges =
         find_staged_ranges(*file_system_, *locations_, files, plan_, list_kept_names());
@@ -343,30 +350,46 @@ class DirectoryInstallation final : public Installation {
     SpaceCounter space = count_required_space(*file_system_, *locations_, *index_, plan_, *resumable_ranges);
     const bool shares_files =
         std::ranges::any_of(list_staged_entry_names(files, plan_),
-                            [this](const std::string& name) { return deferred_names_.contains(name); });
+                            [this](const std::string& name) { return superseded_names_.contains(name); });
     if (!shares_files && check_volume_space(*file_system_, space.get_volumes())) return {};
-    const auto& [plan, index] = *deferred_commit_;
-    for (const TreeEntry& entry : index.files.get_entries()) {
-      const EntryPlan& entry_plan = plan.entries[index.files.get_entry_index(entry)];
-      if (entry_plan.action == EntryAction::kInstall)
-        space.subtract_file(locations_->get_location(plan, entry_plan.location_index).directory,
-                            entry.range.size_bytes);
+    for (const StagedVersion& staged : superseded_versions_) subtract_staged_space(space, staged);
+    // The caller erases the preload if the update fits only without it.
+    subtract_preload_space(space);
+    std::vector<StagedVersion> evicted_versions;
+    Result<> result = check_volume_space(*file_system_, space.get_volumes());
+    for (; !result && !defers_commit_ && !other_staged_versions_.empty(); other_staged_versions_.pop_back()) {
+      subtract_staged_space(space, evicted_versions.emplace_back(std::move(other_staged_versions_.back())));
+      result = check_volume_space(*file_system_, space.get_volumes());
     }
-    RANKCAST_RETURN_IF_ERROR(check_space_without_preload(space));
-    return drop_staged_version();
+    RANKCAST_RETURN_IF_ERROR(result);
+    for (const StagedVersion& staged : evicted_versions) {
+      log_message(LogLevel::kWarning, "{} is no longer staged, because {} needs its disk space",
+                  staged.commit->plan.name, plan_.name);
+    }
+    RANKCAST_RETURN_IF_ERROR(drop_staged_versions(evicted_versions));
+    return drop_staged_versions(superseded_versions_);
   }
 
-  /// The caller erases the preload if the update fits only without it.
-  Result<> check_space_without_preload(SpaceCounter& space) {
+  void subtract_staged_space(SpaceCounter& space, const StagedVersion& staged) const {
+    if (!staged.commit) return;
+    const auto& [plan, index] = *staged.commit;
+    for (const TreeEntry& entry : index.files.get_entries()) {
+      const EntryPlan& entry_plan = plan.entries[index.files.get_entry_index(entry)];
+      if (entry_plan.action != EntryAction::kInstall) continue;
+      space.subtract_file(entry_plan.location_index == 0
+                              ? locations_->get_state_location().directory
+                              : output_path_ / plan.staging_directories[entry_plan.location_index - 1],
+                          entry.range.size_bytes);
+    }
+  }
+
+  void subtract_preload_space(SpaceCounter& space) const {
     PreloadSet preloads(*file_system_, output_path_);
     preloads.open_existing_stores();
     space.subtract_file(state_->get_path(), preloads.count_stored_bytes());
-    return check_volume_space(*file_system_, space.get_volumes());
   }
 
-  Result<> remove_own_entries() {
-    return remove_plan_entries(*state_, *locations_, plan_, deferred_commit_ ? &deferred_names_ : nullptr);
-  }
+  Result<> remove_own_entries() { return remove_plan_entries(*state_, *locations_, plan_); }
 
   /// A staged version gets its own copy of each file that only another component has, because that one can
   /// change before the commit.
@@ -482,9 +505,9 @@ class DirectoryInstallation final : public Installation {
   CommitPlan plan_;
   std::optional<std::string> kept_version_name_;  ///< See find_kept_version().
 
-  /// The version that an earlier fetch has staged, while its log exists, and the names of its files.
-  std::optional<StoredCommit> deferred_commit_;
-  PathList deferred_names_;
+  std::vector<StagedVersion> superseded_versions_;  ///< The staged ones whose position this version takes.
+  std::vector<StagedVersion> other_staged_versions_;
+  PathList superseded_names_;      ///< Of the files of `superseded_versions_`.
   PathList other_download_names_;  ///< Of the files that unfinished fetches of other components have staged.
 
   /// The page cache can then return bytes that are not on disk, which a resumed fetch would accept.

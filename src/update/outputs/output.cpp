@@ -24,13 +24,13 @@ bool is_first_installation(FileSystem& file_system, const std::filesystem::path&
          (!staging || (*staging)->get_initial_size() == 0);
 }
 
-SourceRecorder make_source_recorder(FileSystem& file_system, const std::filesystem::path& output_path,
-                                    StagedSource source, const Manifest& version,
+SourceRecorder make_source_recorder(FileSystem& file_system, StagedSource source, const Manifest& version,
                                     const OutputOptions& options) {
   source.version = get_reference(version);
-  return [&file_system, output_path, source, get_record = options.get_confirmed_record]() mutable {
+  return [&file_system, source,
+          get_record = options.get_confirmed_record](const std::filesystem::path& directory) mutable {
     if (get_record) std::tie(source.version.name, source.sequence_number) = get_record();
-    return record_staged_source(file_system, output_path, source);
+    return record_staged_source(file_system, directory, source);
   };
 }
 
@@ -75,8 +75,7 @@ class TreeInstaller final : public TreeOutput {
     content_hash_ = tree.get_version_hash();
     update_.reset();
     kept_progress_.reset();
-    record_source_ =
-        make_source_recorder(*file_system_, output_path_, source_, *tree.get_pack().content, options_);
+    record_source_ = make_source_recorder(*file_system_, source_, *tree.get_pack().content, options_);
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
     } else if (file_hash) {
@@ -193,7 +192,7 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
   if (options.defers_commit) {
     outputs.defer_plain_commit = [&file_system, path, staging, source, options](const Manifest& manifest) {
       return record_staged_file(file_system, path, **staging, manifest.size_bytes, manifest.content_hash,
-                                make_source_recorder(file_system, path, source, manifest, options));
+                                make_source_recorder(file_system, source, manifest, options));
     };
   }
   auto output = make_format_dispatcher(executor, std::move(outputs));

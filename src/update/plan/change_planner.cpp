@@ -361,33 +361,4 @@ Result<> plan_changes(FileSystem& file_system, LocalTree& local, const Installed
   return ChangePlanner(file_system, local, installed, plan).plan_changes();
 }
 
-Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan) {
-  const FileTable& files = index.files;
-  PathInspector inspector(file_system, plan.root);
-  for (const TreeEntry& entry : files.get_entries()) {
-    const std::filesystem::path path = plan.root.path / entry.get_path();
-    const auto status = inspector.get_status(entry.get_path());
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status) continue;
-    const bool needs_directory = entry.type == EntryType::kDirectory;
-    if (needs_directory && (*status)->is_directory) {
-      plan.entries[files.get_entry_index(entry)].action = EntryAction::kKeep;
-      continue;
-    }
-    if ((*status)->is_directory || (needs_directory && (*status)->is_symbolic_link))
-      return make_error(ErrorCode::kIo,
-                        "cannot install {}: another program has created a directory or link there",
-                        path.string());
-    const Result<EntryContent> content = read_entry_content(file_system, path, **status);
-    RANKCAST_RETURN_IF_ERROR(content);
-    plan.removals.push_back({.path = entry.get_path(),
-                             .reason = *content == get_listed_content(files, entry)
-                                           ? RemovalReason::kReplaced
-                                           : RemovalReason::kDisplaced,
-                             .content = *content});
-  }
-  std::ranges::sort(plan.removals, std::greater(), &Removal::path);
-  return {};
-}
-
 }  // namespace rankcast

@@ -14,9 +14,4 @@ namespace rankcast {
 Result<> plan_changes(FileSystem& file_system, LocalTree& local, const InstalledVersions& installed,
                       CommitPlan& plan);
 
-/// For a `plan` that installs every entry, and whose root has appeared since. Keeps the existing directories,
-/// and adds a removal for each other entry that is in the way, so that a rollback restores it. It
-/// blocks.
-Result<> plan_occupied_paths(FileSystem& file_system, const TreeIndex& index, CommitPlan& plan);
-
 }  // namespace rankcast

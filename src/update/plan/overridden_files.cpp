@@ -78,7 +78,7 @@ Result<> OverriddenFileStore::sync_directories() {
   return file_system_->sync_directory(directory_.parent_path());
 }
 
-void OverriddenFileStore::remove_unused_files() {
+void OverriddenFileStore::remove_unused_files(std::span<const FileTable* const> staged_tables) {
   if (!file_system_->get_link_status(directory_).value_or(std::nullopt).value_or(FileStatus()).is_directory)
     return;
   const auto records = read_version_records(*base_file_system_, directory_.parent_path());
@@ -89,6 +89,10 @@ void OverriddenFileStore::remove_unused_files() {
       if (is_file_overridden(record.provenance, record.files, entry, *records))
         used_paths.insert(get_path(get_listed_content(record.files, entry)));
     }
+  }
+  for (const FileTable* files : staged_tables) {
+    for (const TreeEntry& entry : files->get_entries())
+      used_paths.insert(get_path(get_listed_content(*files, entry)));
   }
   for (const std::string& name :
        file_system_->list_directory(directory_).value_or(std::vector<std::string>())) {

@@ -44,8 +44,9 @@ class OverriddenFileStore {
   Result<> copy_file(const std::filesystem::path& source, const EntryContent& content);
   Result<> move_file(const std::filesystem::path& source, const EntryContent& content);
 
-  /// Keeps the overridden files of the output's records. It ignores errors, which only cost space.
-  void remove_unused_files();
+  /// Keeps the overridden files of the output's records, and the files of `staged_tables`. It ignores
+  /// errors, which only cost space.
+  void remove_unused_files(std::span<const FileTable* const> staged_tables);
 
  private:
   Result<> sync_directories();

@@ -94,7 +94,9 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   /// The first record can be an outdated one, and an installation would drop the staged build of its name.
   [[nodiscard]] Result<> check_staged_record() const {
     if (role_ != PreloadRole::kInstall || overrides_stored_record()) return {};
-    for (const StagedPublication& staged : list_staged_publications(*file_system_, output_path_)) {
+    const auto publications = list_staged_publications(*file_system_, output_path_);
+    RANKCAST_RETURN_IF_ERROR(publications);
+    for (const StagedPublication& staged : *publications) {
       RANKCAST_RETURN_IF_ERROR(check_record_order(get_reference(*manifest_), get_sequence_number(),
                                                   staged.version, staged.sequence_number));
     }

@@ -27,15 +27,37 @@ std::optional<bool> probe_volume_modes(FileSystem& file_system, const std::files
 
 }  // namespace
 
-void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion) {
+std::vector<LocalRange> LocalTree::list_paths() const {
   std::vector<LocalRange> paths(entries_.size());
   for (size_t path_index = 0; path_index < paths.size(); ++path_index) paths[path_index] = {path_index};
+  return paths;
+}
+
+void LocalTree::allocate_piece_hashes() {
+  for (LocalEntry& entry : entries_) {
+    entry.first_piece_index = piece_hashes_.size();
+    piece_hashes_.resize(piece_hashes_.size() + count_pieces(entry.size_bytes));
+  }
+}
+
+Result<> LocalTree::scan_entries(const HashFinder& find_hashes) {
+  RANKCAST_RETURN_IF_ERROR(inspect_entries(list_paths()));
+  allocate_piece_hashes();
+  for (size_t path_index = 0; path_index < entries_.size(); ++path_index) {
+    LocalEntry& local = entries_[path_index];
+    const auto hashes = find_hashes(root_.get_local_path(index_->get_path_entry(path_index)), local.times);
+    if (hashes.size() != count_pieces(local.size_bytes)) continue;
+    std::ranges::copy(hashes, std::span(piece_hashes_).subspan(local.first_piece_index).begin());
+    local.read_time = ReadTime::kNever;
+  }
+  const auto record_hash = std::bind_front(&LocalTree::record_piece_hash, this, [](PieceIndex /*index*/) {});
+  return hash_pieces(record_hash, list_pieces(ReadTime::kScan)).map([this] { compare_files(); });
+}
+
+void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion) {
   const auto hash_files = [this, &tasks, handle_match = std::move(handle_match),
                            completion = std::move(completion)](TimePoint /*now*/) {
-    for (LocalEntry& entry : entries_) {
-      entry.first_piece_index = piece_hashes_.size();
-      piece_hashes_.resize(piece_hashes_.size() + count_pieces(entry.size_bytes));
-    }
+    allocate_piece_hashes();
     assume_stamped_files(handle_match);
     read_pieces(tasks, ReadTime::kScan, std::bind_front(&LocalTree::record_piece_hash, this, handle_match),
                 [this, completion](TimePoint now) {
@@ -43,7 +65,7 @@ void LocalTree::scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTa
                   completion(now);
                 });
   };
-  process_ranges(tasks, std::move(paths), std::bind_front(&LocalTree::inspect_entries, this), hash_files);
+  process_ranges(tasks, list_paths(), std::bind_front(&LocalTree::inspect_entries, this), hash_files);
 }
 
 void LocalTree::assume_stamped_files(const MatchHandler& handle_match) {
@@ -81,10 +103,7 @@ void LocalTree::verify_assumed_files(DiskTasks& tasks, MatchHandler handle_match
 
 void LocalTree::read_pieces(DiskTasks& tasks, ReadTime read_time, HashHandler handle_hash,
                             DiskTasks::Completion completion) {
-  std::vector<LocalRange> pieces = list_pieces();
-  std::erase_if(pieces,
-                [&](const LocalRange& piece) { return entries_[piece.path_index].read_time != read_time; });
-  read_ranges(tasks, std::move(pieces), std::bind_front(&LocalTree::open_file, this),
+  read_ranges(tasks, list_pieces(read_time), std::bind_front(&LocalTree::open_file, this),
               std::bind_front(&LocalTree::hash_pieces, this, std::move(handle_hash)), std::move(completion),
               read_time == ReadTime::kDownload ? ReadPriority::kIdle : ReadPriority::kNormal);
 }
@@ -138,6 +157,13 @@ std::vector<LocalRange> LocalTree::list_pieces() const {
       pieces.push_back({path_index, range});
     }
   }
+  return pieces;
+}
+
+std::vector<LocalRange> LocalTree::list_pieces(ReadTime read_time) const {
+  std::vector<LocalRange> pieces = list_pieces();
+  std::erase_if(pieces,
+                [&](const LocalRange& piece) { return entries_[piece.path_index].read_time != read_time; });
   return pieces;
 }
 

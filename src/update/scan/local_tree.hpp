@@ -54,6 +54,12 @@ class LocalTree {
   /// piece counts as damaged, unless the cause is transient.
   void scan_entries(DiskTasks& tasks, MatchHandler handle_match, DiskTasks::Completion completion);
 
+  /// Returns the piece hashes of the file at a path if it still has these times, or else none.
+  using HashFinder = std::function<std::span<const ShortHash>(const std::string& path, const FileTimes&)>;
+
+  /// Like the previous method, but it blocks, and reads only the files that `find_hashes` does not know.
+  Result<> scan_entries(const HashFinder& find_hashes);
+
   /// Precedes the scan.
   void use_stamps(FileStamps stamps, StampUse use) {
     stamps_ = std::move(stamps);
@@ -107,6 +113,9 @@ class LocalTree {
   using HashHandler = std::function<void(const LocalRange& piece, const ShortHash& hash)>;
 
   [[nodiscard]] Result<std::shared_ptr<File>> open_entry(const TreeEntry& entry) const;
+  [[nodiscard]] std::vector<LocalRange> list_paths() const;
+  [[nodiscard]] std::vector<LocalRange> list_pieces(ReadTime read_time) const;
+  void allocate_piece_hashes();
   Result<> inspect_entries(std::span<const LocalRange> paths);
   [[nodiscard]] ReadTime select_read_time(size_t path_index) const;
   void assume_stamped_files(const MatchHandler& handle_match);

@@ -3,7 +3,6 @@
 #include <charconv>
 
 #include "client/channel_state.hpp"
-#include "update/state/parked_versions.hpp"
 #include "update/state/state_file.hpp"
 
 namespace rankcast {
@@ -20,13 +19,17 @@ constexpr std::string_view kSequenceNumberPrefix = "sequence ";
 /// The fields of the record are strings. The channel records that do not replace the version follow these.
 enum SourceField : uint8_t { kVersionField, kRequestedNameField, kChannelDirectoryField, kSourceFieldCount };
 
-std::vector<std::string> read_source_fields(FileSystem& file_system,
-                                            const std::filesystem::path& state_path) {
-  const Bytes bytes = read_state_file(file_system, state_path / kStagedSourceName).value_or(Bytes());
-  ByteReader reader(bytes);
+/// Returns nullopt if the source is missing, and no field if it is damaged.
+Result<std::optional<std::vector<std::string>>> read_source_fields(FileSystem& file_system,
+                                                                   const std::filesystem::path& directory) {
+  const Result<Bytes> bytes = read_state_file(file_system, directory / kStagedSourceName);
+  RANKCAST_RETURN_IF_ERROR(bytes);
+  ByteReader reader(*bytes);
   auto fields = read_string_list<std::vector<std::string>>(reader);
-  if (!reader.is_complete() || fields.size() < kSourceFieldCount) fields.clear();
-  return fields;
+  if (reader.is_complete() && fields.size() >= kSourceFieldCount) return fields;
+  return file_system.get_link_status(directory / kStagedSourceName).map([](const auto& status) {
+    return status ? std::optional(std::vector<std::string>()) : std::nullopt;
+  });
 }
 
 /// An unpublished channel has an empty target. A version that has taken the name of a channel is its own.
@@ -59,18 +62,9 @@ std::filesystem::path get_withdrawal_path(const std::filesystem::path& state_pat
   return state_path / (std::string(kWithdrawalPrefix) + format_hex(compute_sha256(as_byte_span(text))));
 }
 
-Result<> remove_withdrawal_files(FileSystem& file_system, const std::filesystem::path& state_path) {
-  for (const std::string& name :
-       file_system.list_directory(state_path).value_or(std::vector<std::string>())) {
-    if (name.starts_with(kWithdrawalPrefix))
-      RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state_path / name));
-  }
-  return {};
-}
-
 }  // namespace
 
-Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
+Result<> record_staged_source(FileSystem& file_system, const std::filesystem::path& directory,
                               const StagedSource& source) {
   const auto records =
       load_all_channel_records(file_system, source.channel_directories, source.requested_name);
@@ -89,37 +83,47 @@ Result<> record_staged_source(FileSystem& file_system, const std::filesystem::pa
       fields.push_back(format_record_field(record, true));
   }
   fields.push_back(fmt::format("{}{}", kSequenceNumberPrefix, source.sequence_number));
-  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
-  RANKCAST_RETURN_IF_ERROR(remove_withdrawal_files(file_system, state_path));
-  return write_state_file(file_system, state_path / kStagedSourceName, [&](const BlockHandler& handle_block) {
+  return write_state_file(file_system, directory / kStagedSourceName, [&](const BlockHandler& handle_block) {
     BlockWriter blocks(handle_block);
     write_string_list(blocks, fields);
     blocks.flush_block();
   });
 }
 
-bool has_staged_source(FileSystem& file_system, const std::filesystem::path& output_path) {
-  const std::filesystem::path path = StateDirectory::find_path(file_system, output_path) / kStagedSourceName;
-  return file_system.get_link_status(path).value_or(FileStatus()).has_value();
+Result<StagedPublication> read_staged_publication(FileSystem& file_system, const StagedDirectory& directory) {
+  const auto source = read_source_fields(file_system, directory.path);
+  RANKCAST_RETURN_IF_ERROR(source);
+  if (!*source) return StagedPublication{directory};
+  const std::vector<std::string>& fields = **source;
+  const Result<ContentReference> version =
+      parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
+  if (!version) return StagedPublication{.directory = directory, .is_damaged = true};
+  StagedPublication publication{.directory = directory,
+                                .version = *version,
+                                .requested_name = fields[kRequestedNameField],
+                                .withdrawal_path = get_withdrawal_path(directory.path, fields)};
+  if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
+    const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
+    std::from_chars(digits.begin(), digits.end(), publication.sequence_number);
+  }
+  const auto withdrawal = file_system.get_link_status(publication.withdrawal_path);
+  RANKCAST_RETURN_IF_ERROR(withdrawal);
+  publication.is_withdrawn = withdrawal->has_value();
+  return publication;
 }
 
-std::vector<StagedPublication> list_staged_publications(FileSystem& file_system,
-                                                        const std::filesystem::path& output_path) {
-  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
-  std::vector<std::filesystem::path> directories = list_parked_directories(file_system, state_path);
-  directories.push_back(state_path);
+Result<std::vector<StagedPublication>> list_staged_publications(FileSystem& file_system,
+                                                                const std::filesystem::path& output_path) {
+  const auto directories = StateDirectory::find_checked_path(file_system, output_path)
+                               .and_then(std::bind_front(list_staged_directories, std::ref(file_system)));
+  // This user cannot commit such a version either.
+  if (!directories && directories.error().file_cause == FileErrorCause::kAccessDenied) return {};
+  RANKCAST_RETURN_IF_ERROR(directories);
   std::vector<StagedPublication> publications;
-  for (const std::filesystem::path& directory : directories) {
-    const auto fields = read_source_fields(file_system, directory);
-    const Result<ContentReference> version =
-        parse_content_reference(fields.empty() ? "" : fields[kVersionField]);
-    if (!version) continue;
-    StagedPublication& publication =
-        publications.emplace_back(*version, 0, directory, directory != state_path);
-    if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
-      const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
-      std::from_chars(digits.begin(), digits.end(), publication.sequence_number);
-    }
+  for (const StagedDirectory& directory : *directories) {
+    Result<StagedPublication> publication = read_staged_publication(file_system, directory);
+    RANKCAST_RETURN_IF_ERROR(publication);
+    publications.push_back(std::move(*publication));
   }
   return publications;
 }
@@ -133,38 +137,22 @@ Result<> check_record_order(const ContentReference& version, uint64_t sequence_n
                     sequence_number, version.name, known_number);
 }
 
-std::optional<std::filesystem::path> find_withdrawal_path(FileSystem& file_system,
-                                                          const std::filesystem::path& state_path) {
-  const std::vector<std::string> fields = read_source_fields(file_system, state_path);
-  return fields.empty() ? std::nullopt : std::optional(get_withdrawal_path(state_path, fields));
-}
-
-bool is_staged_source_withdrawn(FileSystem& file_system, const std::filesystem::path& state_path) {
-  const auto path = find_withdrawal_path(file_system, state_path);
-  return path && file_system.get_link_status(*path).value_or(std::nullopt);
-}
-
-void create_withdrawal_file(FileSystem& file_system, const std::filesystem::path& path) {
-  if (file_system.get_link_status(path).value_or(std::nullopt)) return;
-  if (file_system.open_replacement_file(path, OpenMode::kReadWriteOrCreate, {}))
-    std::ignore = file_system.sync_directory(path.parent_path());
+Result<> mark_withdrawn(FileSystem& file_system, const StagedPublication& publication) {
+  if (publication.is_withdrawn || publication.withdrawal_path.empty()) return {};
+  RANKCAST_RETURN_IF_ERROR(
+      file_system.open_replacement_file(publication.withdrawal_path, OpenMode::kReadWriteOrCreate, {}));
+  return file_system.sync_directory(publication.directory.path);
 }
 
 Result<> check_staged_source(const StateDirectory& state, const std::filesystem::path& directory) {
-  const std::vector<std::string> fields = read_source_fields(state.get_file_system(), directory);
-  if (fields.empty()) {
-    const std::filesystem::path path = directory / kStagedSourceName;
-    // Release 0.3.0 has written the file only after it had staged the version.
-    if (state.get_file_system().get_link_status(path) == std::nullopt) return {};
-    return make_error(ErrorCode::kIo, "{} is damaged or unreadable", path.string());
-  }
-  const auto withdrawal = state.get_file_system().get_link_status(get_withdrawal_path(directory, fields));
-  RANKCAST_RETURN_IF_ERROR(withdrawal);
-  if (*withdrawal) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} is no longer staged for {}, because it is withdrawn or replaced",
-                      fields[kVersionField], state.get_output_path().string());
-  }
+  const auto source = read_source_fields(state.get_file_system(), directory);
+  RANKCAST_RETURN_IF_ERROR(source);
+  // Release 0.3.0 has written the file only after it had staged the version.
+  if (!*source) return {};
+  const std::vector<std::string>& fields = **source;
+  if (fields.empty())
+    return make_error(ErrorCode::kIo, "{} is damaged or unreadable",
+                      (directory / kStagedSourceName).string());
   const auto records = load_intact_channel_records(
       state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
       fields[kRequestedNameField]);
@@ -180,11 +168,6 @@ Result<> check_staged_source(const StateDirectory& state, const std::filesystem:
         fields[kRequestedNameField], state.get_output_path().string());
   }
   return {};
-}
-
-Result<> remove_staged_source(const StateDirectory& state) {
-  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(state.get_path() / kStagedSourceName));
-  return remove_withdrawal_files(state.get_file_system(), state.get_path());
 }
 
 }  // namespace rankcast

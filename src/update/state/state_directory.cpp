@@ -42,6 +42,14 @@ Result<bool> has_directory(FileSystem& file_system, const std::filesystem::path&
 
 }  // namespace
 
+Result<std::vector<std::string>> list_optional_directory(FileSystem& file_system,
+                                                         const std::filesystem::path& path) {
+  auto names = file_system.list_directory(path);
+  if (names) return names;
+  const auto status = file_system.get_status(path);
+  return status && !status->value_or(FileStatus()).is_directory ? std::vector<std::string>() : names;
+}
+
 Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path) {
   const auto status = file_system.get_link_status(path);
   RANKCAST_RETURN_IF_ERROR(status);

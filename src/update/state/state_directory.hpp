@@ -14,11 +14,6 @@ inline constexpr std::string_view kChannelDirectorySuffix = ".rankcast-channels"
 /// This file is in the root of a directory while it holds parts of two versions.
 inline constexpr std::string_view kUpdateMarkerName = ".rankcast-updating";
 
-inline constexpr std::string_view kStagedLogName = "commit.staged";  ///< See CommitLog.
-
-/// It exists only while it equals the log.
-inline constexpr std::string_view kLogCopyName = "commit-copy";
-
 /// The hash of the version's name follows it.
 inline constexpr std::string_view kPartialDownloadPrefix = "partial-";
 
@@ -44,6 +39,10 @@ inline constexpr std::string_view kOutputStagingPrefix = ".rankcast-staging-";
 inline StagingLocation get_output_location(const std::filesystem::path& directory) {
   return {directory, kOutputStagingPrefix};
 }
+
+/// Returns no name if `path` is missing or not a directory.
+Result<std::vector<std::string>> list_optional_directory(FileSystem& file_system,
+                                                         const std::filesystem::path& path);
 
 /// Follows no link.
 Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path);

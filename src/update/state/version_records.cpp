@@ -115,9 +115,11 @@ Result<std::vector<VersionRecord>> read_record_files(FileSystem& file_system,
   return records;
 }
 
-/// Only a copy of the output needs the file, so an error fails no update. It leaves an equal file untouched.
-void update_portable_records(const StateDirectory& state, bool has_statement,
-                             const BlockSource& write_fields) {
+/// Only a copy of the output needs the file, so a failed write fails no update. An outdated file must not
+/// return after a power loss, because it would stand for a restored backup. It leaves an equal file
+/// untouched.
+Result<> update_portable_records(const StateDirectory& state, bool has_statement,
+                                 const BlockSource& write_fields) {
   FileSystem& file_system = state.get_file_system();
   const std::filesystem::path path = state.get_output_path() / kPortableRecordsName;
   const std::filesystem::path new_path = make_staging_path(path, "-new");
@@ -125,9 +127,9 @@ void update_portable_records(const StateDirectory& state, bool has_statement,
   if (file_system.get_link_status(new_path).value_or(std::nullopt))
     std::ignore = confined_file_system->remove_file(new_path);
   const auto status = file_system.get_link_status(path).value_or(std::nullopt);
-  if (!has_statement && !status) return;
+  if (!has_statement && !status) return {};
   if (has_statement && status && status->is_regular_file && has_state_fields(file_system, path, write_fields))
-    return;
+    return {};
   // A fetch that changes no file has no log, so no recovery would repeat an interrupted write.
   if (!has_statement || !write_unsynced_state_file(*confined_file_system, new_path, write_fields)
                              .and_then([](const auto& file) { return file->sync_data(); })
@@ -135,7 +137,7 @@ void update_portable_records(const StateDirectory& state, bool has_statement,
     std::ignore = confined_file_system->remove_file(new_path);
     std::ignore = confined_file_system->remove_file(path);
   }
-  std::ignore = file_system.sync_directory(state.get_output_path());
+  return file_system.sync_directory(state.get_output_path());
 }
 
 }  // namespace
@@ -215,9 +217,9 @@ Result<> write_version_record(const StateDirectory& state, const Provenance& pro
   const auto has_statement = [](const VersionRecord& record) {
     return record.provenance.statement.has_value();
   };
-  update_portable_records(
+  RANKCAST_RETURN_IF_ERROR(update_portable_records(
       state, (index != nullptr && has_statement(own_record)) || std::ranges::any_of(*records, has_statement),
-      write_fields);
+      write_fields));
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kMixedVersionsName));
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(state.get_path() / kFormat1PathListName));
   RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(state.get_path()));

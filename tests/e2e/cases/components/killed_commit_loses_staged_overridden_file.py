@@ -3,7 +3,7 @@ exits 6.
 
 Promise: docs/components.md: each component has its own staged version, which `commit` installs offline.
 Trigger: a pack overrides one file of the staged game. `commit` is killed after it has moved that file to
-`.rankcast-overridden`, and before it has rewritten its log. The player then installs a language pack.
+`.rankcast-overridden`, and before it has written its log. The player then installs a language pack.
 Expected: the next `commit` installs 2.0. With CONTROL=1, the first `commit` does not run.
 """
 
@@ -22,7 +22,7 @@ trees.publish_component("french/1.0", {"french.pak": generate_bytes(6)})
 trees.install_components("game/1.0", "hd/1.0")
 trees.stage_components("game/2.0")
 if not IS_CONTROL:
-    killed_commit = trees.run_offline_command("commit", build_rename_fault("commit.staged", should_kill=True))
+    killed_commit = trees.run_offline_command("commit", build_rename_fault("commit.removing", should_kill=True))
     require_condition(
         killed_commit.exit_code == -9, f"commit was not killed: {killed_commit.format_outcome()}"
     )

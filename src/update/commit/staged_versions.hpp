@@ -1,0 +1,38 @@
+// The versions that `fetch --stage` has left for a later commit. Every function blocks.
+#pragma once
+
+#include "update/plan/commit_plan.hpp"
+#include "update/state/staged_source.hpp"
+
+namespace rankcast {
+
+struct StagedVersion {
+  StagedDirectory directory;
+
+  /// The plan at the time of the staging. It only tells which files are staged or verified, because the
+  /// commit plans again. It has no value for a single file, and if the record is damaged.
+  std::optional<StoredCommit> commit;
+
+  [[nodiscard]] const TreeIndex& get_index() const {
+    return commit->plan.recorded_index ? *commit->plan.recorded_index : commit->index;
+  }
+};
+
+/// Returns the names of the staged files and links of `versions`.
+PathList list_all_entry_names(std::span<const StagedVersion> versions);
+
+using StagedVersionFilter = std::function<Result<bool>(const StagedVersion&)>;
+
+/// Returns all staged versions, or an error.
+Result<std::vector<StagedVersion>> read_staged_versions(const StateDirectory& state);
+
+/// Durably stages the version, whose files must be complete.
+Result<> write_staged_version(const StateDirectory& state, const CommitPlan& plan, const TreeIndex& index,
+                              const SourceRecorder& record_source);
+
+/// Removes the versions that `is_removed` selects, and the remains of interruptions. Returns the others. The
+/// staged files remain for the next sweep.
+Result<std::vector<StagedVersion>> remove_staged_versions(const StateDirectory& state,
+                                                          const StagedVersionFilter& is_removed);
+
+}  // namespace rankcast

@@ -1,0 +1,81 @@
+#include "update/state/staged_directories.hpp"
+
+#include <algorithm>
+
+namespace rankcast {
+namespace {
+
+constexpr std::string_view kParkedDirectoryName = "parked";
+
+bool is_staged_record_name(const std::string& name) {
+  return name == kStagedPlanName || name.starts_with("staged-");
+}
+
+StagedKind get_staged_kind(const std::vector<std::string>& names) {
+  if (std::ranges::count(names, kStagedPlanName) > 0) return StagedKind::kDirectory;
+  return std::ranges::count(names, kStagedFileRecordName) > 0 ? StagedKind::kFile : StagedKind::kIncomplete;
+}
+
+}  // namespace
+
+Result<std::vector<StagedDirectory>> list_staged_directories(FileSystem& file_system,
+                                                             const std::filesystem::path& state_path) {
+  const auto names = list_optional_directory(file_system, state_path);
+  RANKCAST_RETURN_IF_ERROR(names);
+  std::vector<StagedDirectory> directories;
+  if (std::ranges::any_of(*names, is_staged_record_name))
+    directories.push_back({state_path, get_staged_kind(*names)});
+  if (std::ranges::count(*names, kParkedDirectoryName) == 0) return directories;
+  const auto numbers = list_optional_directory(file_system, state_path / kParkedDirectoryName);
+  RANKCAST_RETURN_IF_ERROR(numbers);
+  for (const std::string& number : *numbers) {
+    const std::filesystem::path path = state_path / kParkedDirectoryName / number;
+    const auto kind = list_optional_directory(file_system, path).map(get_staged_kind);
+    RANKCAST_RETURN_IF_ERROR(kind);
+    directories.push_back({path, *kind});
+  }
+  return directories;
+}
+
+Result<std::filesystem::path> create_staged_directory(const StateDirectory& state) {
+  FileSystem& file_system = state.get_file_system();
+  const auto used = list_staged_directories(file_system, state.get_path());
+  RANKCAST_RETURN_IF_ERROR(used);
+  std::filesystem::path path = state.get_path();
+  for (size_t number = 1; std::ranges::count(*used, path, &StagedDirectory::path) > 0; ++number)
+    path = state.get_path() / kParkedDirectoryName / std::to_string(number);
+  if (path == state.get_path()) return path;
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
+  // The write of a record syncs only its directory and the parent of that.
+  return file_system.sync_directory(state.get_path()).map([&] { return path; });
+}
+
+Result<> remove_staged_directory(const StateDirectory& state, const std::filesystem::path& directory) {
+  FileSystem& file_system = state.get_file_system();
+  const auto names = list_optional_directory(file_system, directory);
+  RANKCAST_RETURN_IF_ERROR(names);
+  if (get_staged_kind(*names) != StagedKind::kIncomplete) {
+    for (const std::string_view name : {kStagedFileRecordName, kStagedPlanName})
+      RANKCAST_RETURN_IF_ERROR(file_system.remove_file(directory / name));
+    // Without its source, the record would be committed unchecked.
+    RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  }
+  if (directory != state.get_path()) {
+    RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, directory));
+    return file_system.remove_empty_directory(directory.parent_path());
+  }
+  for (const std::string& name : *names) {
+    if (is_staged_record_name(name)) RANKCAST_RETURN_IF_ERROR(file_system.remove_file(directory / name));
+  }
+  return {};
+}
+
+Result<> remove_all_staged_directories(const StateDirectory& state) {
+  const auto directories = list_staged_directories(state.get_file_system(), state.get_path());
+  RANKCAST_RETURN_IF_ERROR(directories);
+  for (const StagedDirectory& directory : *directories)
+    RANKCAST_RETURN_IF_ERROR(remove_staged_directory(state, directory.path));
+  return remove_recursively(state.get_file_system(), state.get_path() / kParkedDirectoryName);
+}
+
+}  // namespace rankcast
