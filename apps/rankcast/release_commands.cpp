@@ -13,9 +13,11 @@ struct ReleaseArguments : NameChangeArguments {
 
 void run_release(const ReleaseArguments& arguments) {
   const ContentReference reference = get_or_throw(parse_content_reference(arguments.reference));
-  const uint64_t release_time = arguments.release_time
-                                    ? get_or_throw(parse_timestamp(trim_text(*arguments.release_time)))
-                                    : kImmediateRelease;
+  // The first instant of 1970 would mean an immediate release.
+  const uint64_t release_time =
+      arguments.release_time
+          ? std::max(get_or_throw(parse_timestamp(trim_text(*arguments.release_time))), kImmediateRelease + 1)
+          : kImmediateRelease;
   const NameChangeOutcome outcome = release_name(load_publisher_context(arguments), reference, release_time);
   const std::vector<OriginStatus>& origins = outcome.origins;
   const auto manifest = outcome.records.find_manifest(reference);
@@ -26,7 +28,7 @@ void run_release(const ReleaseArguments& arguments) {
         {{"name", to_string(reference)},
          {"release_at", is_scheduled ? nlohmann::json(format_timestamp(release_time)) : nlohmann::json()},
          {"origins", describe_origins(origins)}});
-  } else if (is_scheduled) {
+  } else if (is_scheduled && manifest && manifest->is_embargoed()) {
     print_line(fmt::format("the origins will release {} at {}\n{}", to_string(reference),
                            format_timestamp(release_time), format_origins(origins)));
   } else {

@@ -1,8 +1,7 @@
 #include "packer/source_listing.hpp"
 
-#include <fnmatch.h>
-
 #include "content/name.hpp"
+#include "packer/glob.hpp"
 #include "packer/portable_names.hpp"
 #include "update/plan/overridden_files.hpp"
 
@@ -15,19 +14,19 @@ tl::unexpected<Error> make_path_error(const std::filesystem::path& path, std::st
 
 /// A pattern without a slash matches a name at any depth. One that ends with a slash matches only
 /// directories.
-bool matches_pattern(FileSystem& file_system, const std::filesystem::path& root, const std::string& path,
-                     std::string pattern) {
+Result<bool> matches_pattern(FileSystem& file_system, const std::filesystem::path& root,
+                             const std::string& path, std::string pattern) {
   const bool needs_directory = pattern.ends_with('/');
   if (needs_directory) pattern.pop_back();
   const bool is_anchored = pattern.find('/') != std::string::npos;
   if (pattern.starts_with("./")) pattern.erase(0, 1);
   if (pattern.starts_with('/')) pattern.erase(0, 1);
   const std::string subject = is_anchored ? path : path.substr(path.rfind('/') + 1);
-  return fnmatch(pattern.c_str(), subject.c_str(), FNM_PATHNAME) == 0 &&
-         (!needs_directory || file_system.get_link_status(root / path)
-                                  .value_or(std::nullopt)
-                                  .value_or(FileStatus())
-                                  .is_directory);
+  if (!matches_glob(pattern, subject)) return false;
+  if (!needs_directory) return true;
+  return file_system.get_link_status(root / path).map([](const std::optional<FileStatus>& status) {
+    return status && status->is_directory;
+  });
 }
 
 /// A pattern that silently matches less than its author expects would publish the files.
@@ -39,6 +38,8 @@ Result<> check_pattern(const std::string& pattern) {
     problem = "has **; a pattern without a slash matches at any depth, and a directory includes its entries";
   } else if (pattern.find('\\') != std::string::npos) {
     problem = "has a backslash; separate names with /, and write [*] for a literal *";
+  } else if (pattern.find("[:") != std::string::npos) {
+    problem = "has a character class; write a range such as [0-9]";
   } else if (const std::string path = '/' + pattern + '/'; pattern.find("//") != std::string::npos ||
                                                            path.find("/../") != std::string::npos ||
                                                            path.find("/./", 1) != std::string::npos) {
@@ -46,6 +47,29 @@ Result<> check_pattern(const std::string& pattern) {
   }
   if (problem == nullptr) return {};
   return make_error(ErrorCode::kInvalidArgument, "--exclude \"{}\" {}", pattern, problem);
+}
+
+/// Moves the excluded ones of `names`, which are the entries of the directory `prefix`, to `listing`.
+Result<> remove_excluded_names(FileSystem& file_system, const std::filesystem::path& root,
+                               const std::string& prefix, std::span<const std::string> patterns,
+                               std::vector<std::string>& names, SourceListing& listing) {
+  for (std::string& name : std::exchange(names, {})) {
+    const std::string path = prefix + name;
+    // The source can be an installation.
+    bool is_excluded = path.starts_with(kPortableRecordsName) || path == kOverriddenDirectoryName;
+    for (const std::string& pattern : patterns) {
+      const Result<bool> is_match = matches_pattern(file_system, root, path, pattern);
+      RANKCAST_RETURN_IF_ERROR(is_match);
+      is_excluded = is_excluded || *is_match;
+      if (*is_match) std::erase(listing.unmatched_patterns, pattern);
+    }
+    if (is_excluded) {
+      listing.excluded_paths.push_back(path);
+    } else {
+      names.push_back(std::move(name));
+    }
+  }
+  return {};
 }
 
 Result<EntryDescription> read_source_entry(FileSystem& file_system, const std::filesystem::path& root,
@@ -85,18 +109,8 @@ Result<SourceListing> list_source_directory(FileSystem& file_system, const std::
     prefixes.pop_back();
     auto names = file_system.list_directory(root / prefix);
     RANKCAST_RETURN_IF_ERROR(names);
-    std::erase_if(*names, [&](const std::string& name) {
-      const std::string path = prefix + name;
-      // The source can be an installation.
-      bool is_excluded = path.starts_with(kPortableRecordsName) || path == kOverriddenDirectoryName;
-      for (const std::string& pattern : excluded_patterns) {
-        if (!matches_pattern(file_system, root, path, pattern)) continue;
-        is_excluded = true;
-        std::erase(listing.unmatched_patterns, pattern);
-      }
-      if (is_excluded) listing.excluded_paths.push_back(path);
-      return is_excluded;
-    });
+    RANKCAST_RETURN_IF_ERROR(
+        remove_excluded_names(file_system, root, prefix, excluded_patterns, *names, listing));
     RANKCAST_RETURN_IF_ERROR(check_portable_names(root / prefix, *names));
     for (const std::string& name : *names) {
       Result<EntryDescription> entry = read_source_entry(file_system, root, prefix + name);

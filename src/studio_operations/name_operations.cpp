@@ -21,6 +21,9 @@ constexpr size_t kMaxAliasIndexDigitCount = 6;
 /// A key rotation gives a release time at least this far ahead to a version that has none.
 constexpr std::chrono::days kMinKeyRotationDelay{10 * 365};
 
+/// An earlier release time is more likely a typing error than an overdue release, which cannot be undone.
+constexpr std::chrono::hours kMaxReleaseTimeAge{24};
+
 /// The origins need a few round trips among them to agree that a time has passed.
 constexpr Duration kPastReleaseTimeout = 5s;
 constexpr Duration kPastReleasePollInterval = 50ms;
@@ -293,6 +296,26 @@ std::optional<uint64_t> choose_release_time(const PublisherContext& context, con
   return std::nullopt;
 }
 
+void check_release_time_age(const Manifest& version, uint64_t release_time) {
+  if (release_time == kImmediateRelease || release_time == version.get_scheduled_time() ||
+      release_time >= get_unix_timestamp() - (kMaxReleaseTimeAge / 1us))
+    return;
+  throw CommandError(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("the release time {} is over {} hours in the past\n  to release {} now, run "
+                   "`rankcast release {}` without --at",
+                   format_timestamp(release_time), kMaxReleaseTimeAge.count(), version.name, version.name)});
+}
+
+/// The release moves the manifest to this key, so `version` must not depend on the previous one. Release
+/// 968c958 has moved only the manifest. Returns a graph with at least the names under `version`.
+VersionGraph sign_version_names(const PublisherContext& context, const Manifest& version) {
+  VersionGraph graph(has_had_other_key(context, version) ? list_manifests(context, "/")
+                                                         : list_aliases(context, get_reference(version)));
+  sign_internal_names(context, graph.list_internal_names(version));
+  return graph;
+}
+
 /// Only the clocks of the origins decide, so that a wrong clock of the publisher releases nothing early.
 void wait_for_past_release(const PublisherContext& context, const ContentReference& reference,
                            uint64_t release_time, RecordSet& records) {
@@ -340,17 +363,14 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
   const auto manifest = run_name_change(context, make_target_lookup_request(reference, context.private_key))
                             .records.find_manifest(reference);
   std::optional<uint64_t> signed_time = release_time;
-  if (manifest->is_embargoed()) {
+  // A postponement races with the previous time and reveals nothing, so no other step precedes its vote.
+  const bool is_postponement =
+      manifest->is_embargoed() && release_time > manifest->embargo->release_time.value_or(UINT64_MAX);
+  if (manifest->is_embargoed()) check_release_time_age(*manifest, release_time);
+  if (manifest->is_embargoed() && !is_postponement) {
     signed_time = choose_release_time(context, *manifest, release_time);
-    // The release moves the manifest to this key, so the version must not depend on the previous one.
-    // Release 968c958 has moved only the manifest.
-    const VersionGraph graph(has_had_other_key(context, *manifest)
-                                 ? list_manifests(context, "/")
-                                 : list_aliases(context, get_reference(*manifest)));
-    sign_internal_names(context, graph.list_internal_names(*manifest));
-    // A postponement must not wait.
-    if (signed_time && release_time <= manifest->embargo->release_time.value_or(UINT64_MAX))
-      record_released_bases_or_warn(context, graph, *manifest);
+    const VersionGraph graph = sign_version_names(context, *manifest);
+    if (signed_time) record_released_bases_or_warn(context, graph, *manifest);
   }
   // The check holds only for this content.
   NameChangeRequest request =
@@ -362,6 +382,7 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
       };
   NameChangeOutcome outcome = run_name_change(context, request);
   if (!manifest->embargo) return outcome;
+  if (is_postponement && has_had_other_key(context, *manifest)) sign_version_names(context, *manifest);
   if (!signed_time) {
     context.handle_warning(
         fmt::format("{} now has this key, but its release is not scheduled, because a base is under embargo",

@@ -186,7 +186,8 @@ def test_commit_installs_nothing_if_the_channel_of_one_staged_component_has_move
 
 def test_exclusion_that_would_match_less_than_it_seems_to_is_refused(console):
     for pattern, cause in (("**/*.pdb", "**"), ("*.pdb\r", "white space"), ("bin\\*.pdb", "backslash"),
-                           ("bin//x", "no path"), ("../bin", "no path"), ("bin/./x", "no path")):
+                           ("bin//x", "no path"), ("../bin", "no path"), ("bin/./x", "no path"),
+                           ("[[:alpha:]].pdb", "character class")):
         publish = console.publish_files("/game/1", {"bin/x/a.pdb": ""}, "--exclude", pattern, expected_code=2)
         assert cause in publish.read_stderr()
 

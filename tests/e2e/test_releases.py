@@ -108,12 +108,27 @@ def test_version_keeps_its_base_until_both_are_unpublished(studio):
         assert not list((origin.store_directory / "content").iterdir())
 
 
+def format_past_time(hours):
+    return (datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=hours)).isoformat()
+
+
+def test_release_time_of_over_a_day_ago_is_refused(studio):
+    content = studio.network.create_content(1000)
+    studio.network.start_publish(content, "--embargo").wait_for_exit()
+    for text in (format_past_time(hours=25), format_past_time(hours=365 * 24), "1970-01-01T00:00:00Z"):
+        result = studio.change_name("release", content.name, "--at", text, expected_code=2)
+        assert f"`rankcast release {content.name}` without --at" in result.stderr
+        studio.run_fetch(content.name, expected_code=5)
+    studio.change_name("release", content.name, "--at", format_past_time(hours=23))
+    studio.run_fetch(content.name, "--wait")
+
+
 def test_release_is_refused_while_a_base_is_under_embargo(studio):
     first, second = studio.publish_two_trees("--embargo")
     third, fourth = (Content(name, second.path) for name in ("/game/3", "/other/4"))
     studio.network.start_publish(third, "--base", second.name, "--embargo").wait_for_exit()
     studio.network.start_publish(fourth, "--base", third.name, "--embargo").wait_for_exit()
-    for arguments in ([third.name], [third.name, "--at", "2020-01-01T00:00:00Z"], [fourth.name]):
+    for arguments in ([third.name], [third.name, "--at", format_past_time(hours=1)], [fourth.name]):
         result = studio.change_name("release", *arguments, expected_code=2)
         base_names = f"{second.name} and {third.name}" if arguments == [fourth.name] else second.name
         assert f"release {base_names} first" in result.stderr
@@ -125,6 +140,21 @@ def test_release_is_refused_while_a_base_is_under_embargo(studio):
     studio.change_name("release", third.name)
     studio.run_fetch(third.name, "--wait")
     studio.assert_installed(third)
+
+
+def format_past_time(hours):
+    return (datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=hours)).isoformat()
+
+
+def test_release_time_of_over_a_day_ago_is_refused(studio):
+    content = studio.network.create_content(1000)
+    studio.network.start_publish(content, "--embargo").wait_for_exit()
+    for text in (format_past_time(hours=25), format_past_time(hours=365 * 24), "1970-01-01T00:00:00Z"):
+        result = studio.change_name("release", content.name, "--at", text, expected_code=2)
+        assert f"`rankcast release {content.name}` without --at" in result.stderr
+        studio.run_fetch(content.name, expected_code=5)
+    studio.change_name("release", content.name, "--at", format_past_time(hours=23))
+    studio.run_fetch(content.name, "--wait")
 
 
 def test_release_is_refused_while_a_base_with_only_a_delta_is_under_embargo(studio):

@@ -9,12 +9,12 @@ With CONTROL=1, the command starts after the others.
 import time
 
 from harness import report_result
-from studio import IS_CONTROL, LinkedStudio, get_name
+from studio import IS_CONTROL, LinkedStudio, format_time, get_name
 
 studio = LinkedStudio()
 name = get_name("1.0")
 studio.require_command("publish", studio.network.create_source(1000), name, "--embargo")
-command = ["release", name, "--at", "2026-01-01T00:00:00Z"]
+command = ["release", name, "--at", format_time(time.time() - 3600)]
 postponements = [["release", name, "--at", f"2100-03-0{day}T17:00:00Z"] for day in (2, 3)]
 if IS_CONTROL:
     for postponement in postponements:

@@ -1,0 +1,11 @@
+# A postponement waited for the whole catalog
+
+Found by an independent model tester.
+
+**Symptom.** Beside 4,000 other names and 300 ms from the origins, a postponement 15 s before the release took 25 s, and the build became public.
+
+**Cause.** `release` listed all names before its vote, to check that no base is under embargo. With another key, it also signed the version's internal names first.
+
+**Fix.** A later time than the scheduled one reveals nothing, so only the lookup of the name precedes its vote. The internal names are signed afterwards.
+
+**Test.** `postponement_waits_for_catalog_listing`.

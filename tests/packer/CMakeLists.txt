@@ -1,0 +1,1 @@
+rankcast_add_test(packer rankcast_packer)
