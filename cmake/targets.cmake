@@ -15,7 +15,9 @@ function(rankcast_add_shared_library output_name export_name version_script)
   set(target ${output_name}_shared)
   add_library(${target} SHARED ${ARGN})
   add_library(rankcast::${export_name} ALIAS ${target})
-  target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${version_script}
+  configure_file(${version_script} ${version_script} @ONLY)
+  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/${version_script})
+  target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_BINARY_DIR}/${version_script}
                       $<$<PLATFORM_ID:Linux>:LINKER:-z,nodelete>)
   target_include_directories(${target} INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   set_target_properties(${target} PROPERTIES

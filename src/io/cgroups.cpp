@@ -36,7 +36,9 @@ std::vector<std::filesystem::path> list_cgroup_directories(std::string_view cont
     if (!controllers.empty() &&
         fmt::format(",{},", controllers).find(fmt::format(",{},", controller)) == std::string::npos)
       continue;
-    directories.push_back(root_directory / "sys/fs/cgroup" / (controllers.empty() ? "" : controller));
+    // If an allocation fails, libstdc++ 12 corrupts the heap when it appends to a path that ends with a slash.
+    directories.push_back(root_directory / "sys/fs/cgroup");
+    if (!controllers.empty()) directories.back() /= controller;
     for (const std::filesystem::path& name : std::filesystem::path(group).relative_path())
       directories.push_back(directories.back() / name);
   }

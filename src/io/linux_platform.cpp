@@ -5,7 +5,9 @@
 #include <netdb.h>
 #include <pthread.h>
 
+#include "io/blocked_signal.hpp"
 #include "io/cgroups.hpp"
+#include "io/curl_loader.hpp"
 #include "io/event_loop.hpp"
 #include "io/native_lookup.hpp"
 #include "io/network_interfaces.hpp"
@@ -84,11 +86,12 @@ class LinuxPlatform final : public StandardPlatform {
     return find_policy_source_address(interface_name);
   }
 
-  Result<void*> load_curl_function(const char* name) override {
-    void* library = ::dlopen("libcurl.so.4", RTLD_NOW);
-    if (void* function = library != nullptr ? ::dlsym(library, name) : nullptr) return function;
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): glibc keeps the message per thread.
-    return make_error(ErrorCode::kUnavailable, "{}", ::dlerror());
+  Result<void*> load_curl_function(const char* name) override { return load_system_curl_function(name); }
+
+  void call_without_pipe_signal(const std::function<void()>& function) override {
+    const BlockedSignal signal(SIGPIPE);
+    function();
+    signal.discard_signal();
   }
 
  private:

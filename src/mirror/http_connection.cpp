@@ -41,7 +41,7 @@ struct ResponseReader {
 
   [[nodiscard]] CurlInteger get_status() const {
     CurlInteger status = 0;
-    load_curl_library()->easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+    get_curl_library().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
     return status;
   }
 
@@ -86,25 +86,26 @@ size_t handle_body_bytes(char* data, size_t /*item_size*/, size_t size_bytes, vo
 /// Returns nullopt if it is cancelled. curl_easy_perform() would notice that only once per second.
 std::optional<CURLcode> run_transfer(CURLM* multi_handle, CURL* handle,
                                      const std::atomic<bool>& is_cancelled) {
-  const CurlLibrary& curl = *load_curl_library();
+  const CurlLibrary& curl = get_curl_library();
   std::optional<CURLcode> code;
-  CURLMcode multi_code = curl.multi_add_handle(multi_handle, handle);
+  CURLMcode multi_code = CURLM_OK;
+  if (!run_curl_calls([&] { multi_code = curl.multi_add_handle(multi_handle, handle); })) return std::nullopt;
   while (multi_code == CURLM_OK && !code && !is_cancelled) {
     int count = 0;
-    multi_code = curl.multi_perform(multi_handle, &count);
+    if (!run_curl_calls([&] { multi_code = curl.multi_perform(multi_handle, &count); })) break;
     if (const CURLMsg* message = curl.multi_info_read(multi_handle, &count)) {
       code = message->data.result;
     } else if (multi_code == CURLM_OK) {
       multi_code = curl.multi_poll(multi_handle, nullptr, 0, kCancellationCheckMilliseconds, nullptr);
     }
   }
-  curl.multi_remove_handle(multi_handle, handle);
+  run_curl_calls([&] { curl.multi_remove_handle(multi_handle, handle); });
   return multi_code == CURLM_OK ? code : CURLE_OUT_OF_MEMORY;
 }
 
 std::string describe_failure(CURL* handle, CURLcode code, std::string_view error_text,
                              const ProxySettings& settings) {
-  const CurlLibrary& curl = *load_curl_library();
+  const CurlLibrary& curl = get_curl_library();
   CurlInteger status = 0;
   curl.easy_getinfo(handle, CURLINFO_HTTP_CONNECTCODE, &status);
   if (settings.proxy && status != 0 && !is_success_status(static_cast<int>(status)))
@@ -122,9 +123,12 @@ std::string describe_failure(CURL* handle, CURLcode code, std::string_view error
 Result<> HttpConnection::open_handles() {
   if (easy_handle_) return {};
   RANKCAST_RETURN_IF_ERROR(load_curl_library());
-  const CurlLibrary& curl = *load_curl_library();
-  multi_handle_ = {curl.multi_init(), curl.multi_cleanup};
-  if (multi_handle_) easy_handle_ = {curl.easy_init(), curl.easy_cleanup};
+  const CurlLibrary& curl = get_curl_library();
+  multi_handle_ = {curl.multi_init(),
+                   [&curl](void* handle) { run_curl_calls([&] { curl.multi_cleanup(handle); }); }};
+  if (multi_handle_)
+    easy_handle_ = {curl.easy_init(),
+                    [&curl](void* handle) { run_curl_calls([&] { curl.easy_cleanup(handle); }); }};
   if (!easy_handle_) return make_error(ErrorCode::kUnavailable, "libcurl cannot allocate a handle");
   const auto set_option = [&](CURLoption option, auto value) {
     curl.easy_setopt(easy_handle_.get(), option, value);
@@ -161,7 +165,7 @@ Result<> HttpConnection::open_handles() {
 
 Result<> HttpConnection::run_request(const HttpRequest& request, const std::atomic<bool>& is_cancelled) {
   RANKCAST_RETURN_IF_ERROR(open_handles());
-  const CurlLibrary& curl = *load_curl_library();
+  const CurlLibrary& curl = get_curl_library();
   CURL* handle = easy_handle_.get();
   ResponseReader reader{&request, handle, traffic_};
   std::array<char, CURL_ERROR_SIZE> error_text{};

@@ -29,7 +29,7 @@ std::pair<std::string, std::string> read_first_variable(std::initializer_list<co
 }
 
 std::optional<std::string> get_url_part(CURLU* handle, CURLUPart part, unsigned flags = 0) {
-  const CurlLibrary& curl = *load_curl_library();
+  const CurlLibrary& curl = get_curl_library();
   char* text = nullptr;
   if (curl.url_get(handle, part, &text, flags) != CURLUE_OK) return std::nullopt;
   return std::unique_ptr<char, decltype(curl.free)>(text, curl.free).get();
@@ -88,7 +88,7 @@ Result<HttpProxy> parse_proxy_url(std::string_view url) {
   if (url.find_first_of(std::string_view("/?#\0", 4)) != std::string_view::npos) return syntax_error;
 
   RANKCAST_RETURN_IF_ERROR(load_curl_library());
-  const CurlLibrary& curl = *load_curl_library();
+  const CurlLibrary& curl = get_curl_library();
   const std::unique_ptr<CURLU, decltype(curl.url_cleanup)> handle(curl.url(), curl.url_cleanup);
   HttpProxy proxy{.url = fmt::format("http://{}", url)};
   if (curl.url_set(handle.get(), CURLUPART_URL, proxy.url.c_str(), 0) != CURLUE_OK) return syntax_error;

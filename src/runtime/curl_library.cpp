@@ -2,18 +2,45 @@
 
 #include <openssl/crypto.h>
 
+#include <atomic>
+#include <cstring>
+#include <mutex>
+#include <shared_mutex>
+
 #include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
 
-/// libcurl can have its own copy of OpenSSL. The exit handler of that copy would run before the destructors
-/// of the application's globals, which can still own a running fetch.
-void disable_curl_openssl_exit_handler() {
-  const Result<void*> address = get_platform().load_curl_function("OPENSSL_init_crypto");
-  if (!address) return;
-  const auto initialize_openssl = reinterpret_cast<decltype(&OPENSSL_init_crypto)>(*address);
-  initialize_openssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+struct CurlState {
+  std::mutex load_mutex;
+  std::optional<CurlLibrary> library;
+  std::shared_mutex call_mutex;  ///< Shared by the running calls.
+  std::atomic<bool> is_stopped = false;
+  std::atomic<uint64_t> process_id = 0;  ///< Of the last call.
+};
+
+CurlState& get_curl_state() {
+  // Threads can use it while the process exits.
+  static auto* const state = new CurlState;
+  return *state;
+}
+
+void stop_curl_calls() {
+  CurlState& state = get_curl_state();
+  state.is_stopped = true;
+  // A child of fork() lacks the threads that hold the lock.
+  if (state.process_id == get_platform().get_process_id()) const std::scoped_lock lock(state.call_mutex);
+}
+
+/// The exit handler of libcurl's OpenSSL would run before the destructors of the application's globals, which
+/// can still own a running fetch. It cannot be disabled if the application has used that OpenSSL first.
+void prepare_curl_openssl_for_exit() {
+  const Result<void*> initialize_openssl = get_platform().load_curl_function("OPENSSL_init_crypto");
+  const Result<void*> add_cleanup_handler = get_platform().load_curl_function("OPENSSL_atexit");
+  if (!initialize_openssl || !add_cleanup_handler) return;
+  reinterpret_cast<decltype(&OPENSSL_init_crypto)>(*initialize_openssl)(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  reinterpret_cast<decltype(&OPENSSL_atexit)>(*add_cleanup_handler)(stop_curl_calls);
 }
 
 Result<CurlLibrary> load_curl_functions() {
@@ -24,8 +51,8 @@ Result<CurlLibrary> load_curl_functions() {
         [&](void* address) { function = reinterpret_cast<Function>(address); });
   };
   CurlLibrary curl{};
-  decltype(&curl_global_init) global_init = nullptr;
-  load_function(global_init, "curl_global_init");
+  decltype(&curl_global_init_mem) global_init = nullptr;
+  load_function(global_init, "curl_global_init_mem");
   load_function(curl.easy_init, "curl_easy_init");
   load_function(curl.easy_setopt, "curl_easy_setopt");
   load_function(curl.easy_getinfo, "curl_easy_getinfo");
@@ -44,18 +71,34 @@ Result<CurlLibrary> load_curl_functions() {
   load_function(curl.url_cleanup, "curl_url_cleanup");
   load_function(curl.free, "curl_free");
   if (!result) return make_error(ErrorCode::kUnavailable, "cannot load libcurl: {}", result.error().message);
-  disable_curl_openssl_exit_handler();
-  if (const CURLcode code = global_init(CURL_GLOBAL_DEFAULT); code != CURLE_OK)
+  prepare_curl_openssl_for_exit();
+  // With its own symbol scope, libcurl would pass the results of the application's strdup() to another
+  // free().
+  const CURLcode code =
+      global_init(CURL_GLOBAL_DEFAULT, std::malloc, std::free, std::realloc, strdup, std::calloc);
+  if (code != CURLE_OK)
     return make_error(ErrorCode::kUnavailable, "cannot initialize libcurl: {}", curl.easy_strerror(code));
   return curl;
 }
 
 }  // namespace
 
-const Result<CurlLibrary>& load_curl_library() {
-  // Threads can use it while the process exits.
-  static const auto* const library = new Result<CurlLibrary>(load_curl_functions());
-  return *library;
+Result<> load_curl_library() {
+  CurlState& state = get_curl_state();
+  const std::scoped_lock lock(state.load_mutex);
+  if (state.library) return {};
+  return load_curl_functions().map([&](const CurlLibrary& library) { state.library = library; });
+}
+
+const CurlLibrary& get_curl_library() { return *get_curl_state().library; }
+
+bool run_curl_calls(const std::function<void()>& function) {
+  CurlState& state = get_curl_state();
+  state.process_id = get_platform().get_process_id();
+  const std::shared_lock lock(state.call_mutex);
+  if (state.is_stopped) return false;
+  get_platform().call_without_pipe_signal(function);
+  return true;
 }
 
 }  // namespace rankcast

@@ -4,6 +4,8 @@
 
 #include <curl/curl.h>
 
+#include <functional>
+
 #include "base/result.hpp"
 
 namespace rankcast {
@@ -28,7 +30,15 @@ struct CurlLibrary {
   decltype(&curl_free) free;
 };
 
-/// Thread-safe. The library is initialized, and stays loaded. The error is ErrorCode::kUnavailable.
-const Result<CurlLibrary>& load_curl_library();
+/// Thread-safe. After a success, the library is initialized, and stays loaded. After an error, which is
+/// ErrorCode::kUnavailable, the next call tries again.
+Result<> load_curl_library();
+
+/// Requires a successful load_curl_library().
+const CurlLibrary& get_curl_library();
+
+/// Every call of libcurl that can use TLS or write to a socket belongs in `function`, which must not block.
+/// Returns false without calling it once the application has ended libcurl's OpenSSL, as it may at its exit.
+bool run_curl_calls(const std::function<void()>& function);
 
 }  // namespace rankcast

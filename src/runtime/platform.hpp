@@ -83,6 +83,9 @@ class Platform {
     return make_error(ErrorCode::kUnavailable, "this platform does not have it");
   }
 
+  /// Calls `function`, in which a write to a closed socket must fail without a signal.
+  virtual void call_without_pipe_signal(const std::function<void()>& function) { function(); }
+
  protected:
   ~Platform() = default;
 };

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Daemon, run_command, run_rankcast, wait_until
+from harness import BUILD_DIRECTORY, RANKCAST, SOURCE_DIRECTORY, Daemon, run_command, run_rankcast, wait_until
 
 BUILD_TIMEOUT_S = 900  # The scripts compile at the lowest priority, beside the other tests.
 
@@ -108,6 +108,11 @@ def test_installed_publish_library_ships_two_versions(network, prefix):
     assert "warning: " in result.stderr and "/game/3" in result.stderr
 
 
+def list_version_nodes():
+    release = re.search(r"\d+\.\d+", run_command(RANKCAST, "--version").stdout)[0]
+    return {"RANKCAST_0", f"RANKCAST_CXX_{release}"}
+
+
 @pytest.mark.parametrize("prefix", ["tarball"], indirect=True)
 def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix):
     namespaces = {"lib/librankcast.so": "rankcast::client::",
@@ -118,8 +123,8 @@ def test_tarball_needs_only_the_system_run_times_and_exports_only_the_api(prefix
         assert system_libraries <= {"libc.so.6", "libm.so.6", "libgcc_s.so.1", "libstdc++.so.6"}
     for path, namespace in namespaces.items():
         symbols = run_command("nm", "-DCj", "--defined-only", prefix / path).stdout.splitlines()
-        assert [name for name in symbols if namespace not in name and not name.startswith("rankcast_")
-                and "for rankcast::client::Exception" not in name] == ["RANKCAST_0"]
+        assert {name for name in symbols if namespace not in name and not name.startswith("rankcast_")
+                and "for rankcast::client::Exception" not in name} == list_version_nodes()
 
 
 def test_client_library_is_self_contained(prefix):
@@ -128,7 +133,7 @@ def test_client_library_is_self_contained(prefix):
     assert set(needed_names) <= {"ld", "libc", "libm", "libgcc_s", "libstdc++"}
     shared_symbols = run_command("nm", "-Dj", "--defined-only", "--without-symbol-versions", shared_path)
     static_symbols = run_command("nm", "-gj", "--defined-only", shared_path.with_suffix(".a"))
-    assert set(static_symbols.stdout.split()) == set(shared_symbols.stdout.split()) - {"RANKCAST_0"}
+    assert set(static_symbols.stdout.split()) == set(shared_symbols.stdout.split()) - list_version_nodes()
 
 
 def test_debian_package_has_no_lintian_error(package_paths):

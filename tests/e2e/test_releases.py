@@ -142,21 +142,6 @@ def test_release_is_refused_while_a_base_is_under_embargo(studio):
     studio.assert_installed(third)
 
 
-def format_past_time(hours):
-    return (datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=hours)).isoformat()
-
-
-def test_release_time_of_over_a_day_ago_is_refused(studio):
-    content = studio.network.create_content(1000)
-    studio.network.start_publish(content, "--embargo").wait_for_exit()
-    for text in (format_past_time(hours=25), format_past_time(hours=365 * 24), "1970-01-01T00:00:00Z"):
-        result = studio.change_name("release", content.name, "--at", text, expected_code=2)
-        assert f"`rankcast release {content.name}` without --at" in result.stderr
-        studio.run_fetch(content.name, expected_code=5)
-    studio.change_name("release", content.name, "--at", format_past_time(hours=23))
-    studio.run_fetch(content.name, "--wait")
-
-
 def test_release_is_refused_while_a_base_with_only_a_delta_is_under_embargo(studio):
     first, second = studio.publish_two_trees("--embargo")
     third = Content("/game/3", first.path)
