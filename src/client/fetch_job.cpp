@@ -40,8 +40,11 @@ uint64_t estimate_remaining_download(const FetchProgress& progress, std::optiona
   if (progress.size_bytes <= progress.verified_bytes) return 0;
   const uint64_t missing_bytes = *progress.size_bytes - progress.verified_bytes;
   if (!announced_count) return progress.verified_bytes > progress.resumed_bytes ? missing_bytes : 0;
-  // The first rounds of a chain of deltas verify no byte of the output.
-  return std::min(missing_bytes, uint64_t{*announced_count + requested_count} * kGenerationBytes);
+  // The announcements cover only the running batch, and the first rounds of a chain verify no byte of the
+  // output.
+  const uint64_t planned_bytes = progress.download_bytes.value_or(0) - progress.downloaded_bytes;
+  return std::min(missing_bytes,
+                  std::max(planned_bytes, uint64_t{*announced_count + requested_count} * kGenerationBytes));
 }
 
 std::string describe_nack(NackReason reason) {
