@@ -85,13 +85,20 @@ void DeltaPlanner::try_own_deltas() {
 void DeltaPlanner::try_cheapest_chain() {
   const auto chain = std::make_shared<std::vector<ChainStep>>();
   const auto is_repair = std::make_shared<bool>();
+  const auto index_bytes = std::make_shared<uint64_t>();
   const auto find_chain = [=, this] {
     *chain = find_cheapest_chain(*remote_, *installed_);
+    for (const auto& [ancestor, delta] : *chain) {
+      if (ancestor != nullptr && !ancestor_indexes_[ancestor])
+        *index_bytes += count_download_bytes(*remote_, {&ancestor->pack, ancestor->index_frame});
+    }
     *is_repair = chain->empty() && identify_version(remote_->get_index()) == installed_;
   };
   run_in_background(find_chain, [=, this] {
     if (chain->empty()) {
       *is_repair ? completion_() : try_rollback();
+    } else if (static_cast<double>(*index_bytes) > schedule_bytes_) {
+      completion_();  // Its indexes alone cost more than the best schedule so far.
     } else {
       try_chain(*chain, [this](bool is_available) { is_available ? completion_() : try_cheapest_chain(); });
     }

@@ -23,6 +23,16 @@ std::optional<PieceId> find_table_piece(const FileTable& files, std::string_view
   return get_piece_id(files, entry.first_piece_index + piece_number);
 }
 
+void describe_sources(ScheduledSegment& segment) {
+  std::vector<ShortHash> hashes;
+  hashes.reserve(segment.sources.size());
+  for (const PieceId& source : segment.sources) {
+    hashes.push_back(source.hash);
+    segment.source_offsets.push_back(segment.source_offsets.back() + source.size_bytes);
+  }
+  segment.source_hash = combine_hashes(hashes);
+}
+
 class DeltaScheduler {
  public:
   explicit DeltaScheduler(const PieceInventory& inventory) : inventory_(inventory) {}
@@ -44,6 +54,7 @@ class DeltaScheduler {
           !input.is_intermediate &&
           segment->frame.size_bytes > kPackCostFactor * std::max(new_bytes, kPackFrameBytes);
       if (new_bytes == 0 || is_too_large || !find_sources(input, *segment, scheduled.sources)) continue;
+      describe_sources(scheduled);
       for (const PieceId& target : scheduled.targets) round_hashes.insert(target.hash);
       round.push_back(std::move(scheduled));
     }

@@ -30,6 +30,10 @@ struct ScheduledSegment {
   std::vector<PieceId> sources;
   std::vector<PieceId> targets;
   std::vector<PieceUse> target_uses;
+
+  // Derived once from `sources`, because each of many thousand targets can need them.
+  ShortHash source_hash{};
+  std::vector<uint64_t> source_offsets{0};  ///< In their concatenation, and then its size.
 };
 
 struct DeltaSchedule {

@@ -16,13 +16,6 @@ constexpr size_t kMaxSpoolRecordBytes = 16 * kPieceBytes;
 /// Bounds the time for which a cancellation waits.
 constexpr uint64_t kAdoptedBytesPerCall = 16 * kPieceBytes;
 
-ShortHash compute_source_hash(const ScheduledSegment& segment) {
-  std::vector<ShortHash> hashes;
-  hashes.reserve(segment.sources.size());
-  for (const PieceId& source : segment.sources) hashes.push_back(source.hash);
-  return combine_hashes(hashes);
-}
-
 /// `reader` is at the first frame of a record that ends at `end_offset` of the file.
 std::vector<ByteRange> read_frame_ranges(ByteReader& reader, uint64_t end_offset) {
   std::vector<ByteRange> ranges;
@@ -35,13 +28,14 @@ std::vector<ByteRange> read_frame_ranges(ByteReader& reader, uint64_t end_offset
 
 }  // namespace
 
-std::map<ShortHash, const ScheduledSegment*> list_spooled_pieces(const DeltaSchedule& schedule) {
-  std::map<ShortHash, const ScheduledSegment*> pieces;
+std::map<ShortHash, ScheduledPiece> list_spooled_pieces(const DeltaSchedule& schedule) {
+  std::map<ShortHash, ScheduledPiece> pieces;
   for (const std::vector<ScheduledSegment>& round : schedule.rounds) {
     for (const ScheduledSegment& segment : round) {
       for (size_t index = 0; index < segment.targets.size(); ++index) {
         if (segment.target_uses[index] == PieceUse::kSpool)
-          pieces.emplace(segment.targets[index].hash, &segment);
+          pieces.emplace(segment.targets[index].hash,
+                         ScheduledPiece{&segment, segment.targets[index].size_bytes});
       }
     }
   }
@@ -104,10 +98,10 @@ bool DeltaSpool::adopt_record(uint64_t file_size_bytes) {
   if (!reader.is_valid()) return false;
   size_bytes_ = end_offset;
   const auto piece = scheduled_pieces_.find(hash);
-  if (piece == scheduled_pieces_.end() || compute_source_hash(*piece->second) != source_hash) return true;
-  const PieceId& target = *std::ranges::find(piece->second->targets, hash, &PieceId::hash);
-  if (ranges.size() == split_range({0, target.size_bytes}, kSpoolBlockBytes).size())
-    pieces_.try_emplace(hash, piece->second, std::move(ranges));
+  if (piece == scheduled_pieces_.end() || piece->second.segment->source_hash != source_hash) return true;
+
+  if (ranges.size() == split_range({0, piece->second.size_bytes}, kSpoolBlockBytes).size())
+    pieces_.try_emplace(hash, piece->second.segment, std::move(ranges));
   return true;
 }
 
@@ -126,7 +120,7 @@ Result<> DeltaSpool::write_piece(const PieceId& piece, const ScheduledSegment& s
   Bytes body;
   ByteWriter writer(body);
   writer.write_bytes(piece.hash);
-  writer.write_bytes(compute_source_hash(segment));
+  writer.write_bytes(segment.source_hash);
   for (const ByteRange& block : split_range({target_offset, piece.size_bytes}, kSpoolBlockBytes))
     writer.write_sized_bytes(encode_frame(delta.encode_part(block), kSpoolCompressionLevel, std::nullopt));
   Bytes header;

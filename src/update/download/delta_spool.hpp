@@ -13,6 +13,11 @@ namespace rankcast {
 /// Each block of a piece has its own delta, so that a short copy parses little.
 inline constexpr size_t kSpoolBlockBytes = 32768;
 
+struct ScheduledPiece {
+  const ScheduledSegment* segment = nullptr;
+  uint64_t size_bytes = 0;
+};
+
 class DeltaSpool {
  public:
   struct SpooledPiece {
@@ -51,7 +56,7 @@ class DeltaSpool {
   FileSystem* file_system_;
   std::filesystem::path path_;
   std::filesystem::path output_path_;
-  std::map<ShortHash, const ScheduledSegment*> scheduled_pieces_;
+  std::map<ShortHash, ScheduledPiece> scheduled_pieces_;
   std::mutex mutex_;
   std::shared_ptr<File> file_;
   uint64_t size_bytes_ = 0;
@@ -60,7 +65,7 @@ class DeltaSpool {
 };
 
 /// Returns the segment that produces each piece with PieceUse::kSpool.
-std::map<ShortHash, const ScheduledSegment*> list_spooled_pieces(const DeltaSchedule& schedule);
+std::map<ShortHash, ScheduledPiece> list_spooled_pieces(const DeltaSchedule& schedule);
 
 /// Also removes the directory if it is then empty. Returns whether it has removed a file. It blocks.
 bool remove_spool_file(FileSystem& file_system, const std::filesystem::path& path);

@@ -31,9 +31,8 @@ struct PendingCopy {
 /// The concatenation of the sources of a segment.
 class SourceList {
  public:
-  explicit SourceList(std::span<const PieceId> sources) : sources_(sources) {
-    for (const PieceId& source : sources) offsets_.push_back(offsets_.back() + source.size_bytes);
-  }
+  explicit SourceList(const ScheduledSegment& segment)
+      : sources_(segment.sources), offsets_(segment.source_offsets) {}
 
   [[nodiscard]] uint64_t get_size() const { return offsets_.back(); }
 
@@ -53,7 +52,7 @@ class SourceList {
 
  private:
   std::span<const PieceId> sources_;
-  std::vector<uint64_t> offsets_{0};
+  std::span<const uint64_t> offsets_;
 };
 
 /// Collects the targets of a segment, and stages them once all their copies are added.
@@ -131,7 +130,7 @@ class TargetBatch {
     const PieceId& source = *copies.front().source;
     const std::optional<DeltaSpool::SpooledPiece> piece = context_.spool->find_piece(source.hash);
     if (!piece) return {};
-    const SourceList sources(piece->segment->sources);
+    const SourceList sources(*piece->segment);
     const std::vector<ByteRange> blocks = split_range({0, source.size_bytes}, kSpoolBlockBytes);
     std::vector<std::vector<const PendingCopy*>> block_copies(blocks.size());
     for (const PendingCopy& copy : copies) {
@@ -168,7 +167,7 @@ class TargetBatch {
 }  // namespace
 
 Result<> apply_segment(const SegmentContext& context, const ScheduledSegment& segment, ByteSpan delta) {
-  const SourceList sources(segment.sources);
+  const SourceList sources(segment);
   const Result<DeltaTable> parsed =
       DeltaTable::parse(delta, sources.get_size(), sum_piece_sizes(segment.targets));
   if (!parsed) return {};  // The packs supply its pieces.
