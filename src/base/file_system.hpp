@@ -171,6 +171,13 @@ class FileSystem {
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 
+  /// Returns false after any failure, as on a file system without hard links, so the caller must be able to
+  /// copy.
+  virtual bool create_hard_link(const std::filesystem::path& /*source*/,
+                                const std::filesystem::path& /*destination*/) {
+    return false;
+  }
+
   /// Returns whether `path` is the root of a mount or a subvolume. No rename crosses such a boundary.
   virtual bool is_mount_point(const std::filesystem::path& /*path*/) { return false; }
 

@@ -374,6 +374,10 @@ Result<> PosixFileSystem::create_link(const Path& path, const std::string& targe
                            "create the link", path);
 }
 
+bool PosixFileSystem::create_hard_link(const Path& source, const Path& destination) {
+  return invoke_move_call(pinner_, source, destination, ::link) == 0;
+}
+
 bool PosixFileSystem::is_mount_point(const Path& path) {
   struct statx status = {};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status) != 0) return false;
@@ -400,7 +404,12 @@ VolumeTraits PosixFileSystem::get_volume_traits(const Path& directory) {
   if (::stat(directory.c_str(), &status) != 0 || major(status.st_dev) == 0 ||
       ::statfs(directory.c_str(), &volume) != 0)
     return {};
-  return {std::max<uint64_t>(volume.f_frsize, VolumeTraits().allocation_unit_bytes),
+  const uint64_t block_bytes = std::max<uint64_t>(volume.f_frsize, VolumeTraits().allocation_unit_bytes);
+  // With `bigalloc`, ext4 allocates clusters of blocks, and only the space of a small entry shows their size.
+  const uint64_t allocated_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+  const bool has_clusters = static_cast<uint32_t>(volume.f_type) == EXT4_SUPER_MAGIC &&
+                            allocated_bytes > 2 * std::max<uint64_t>(status.st_size, block_bytes);
+  return {has_clusters ? allocated_bytes : block_bytes,
           std::ranges::count(kWindowsFileSystemTypes, static_cast<uint32_t>(volume.f_type)) > 0};
 }
 

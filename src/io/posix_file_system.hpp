@@ -25,6 +25,8 @@ class PosixFileSystem final : public FileSystem {
   Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) override;
   Result<std::string> read_link(const std::filesystem::path& path) override;
   Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
+  bool create_hard_link(const std::filesystem::path& source,
+                        const std::filesystem::path& destination) override;
   bool is_mount_point(const std::filesystem::path& path) override;
   bool is_directory_writable(const std::filesystem::path& directory) override;
   DirectoryTraits get_directory_traits(const std::filesystem::path& directory) override;

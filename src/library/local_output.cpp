@@ -6,7 +6,7 @@
 #include "update/commit/staged_commit.hpp"
 #include "update/commit/staging_removal.hpp"
 #include "update/commit/uninstallation.hpp"
-#include "update/plan/overridden_files.hpp"
+#include "update/plan/installed_versions.hpp"
 #include "update/state/displacement_log.hpp"
 
 namespace rankcast::client {
@@ -44,6 +44,7 @@ std::vector<InstalledComponent> list_installed_components(const std::filesystem:
   const std::filesystem::path path = remove_trailing_separator(resolve_output_path(output_path));
   if (!unwrap_result(file_system.get_status(path)).value_or(FileStatus()).is_directory) return {};
   const std::vector<VersionRecord> records = unwrap_result(read_version_records(file_system, path));
+  const auto overridden_files = unwrap_result(list_overridden_files(file_system, path, records));
   std::vector<InstalledComponent> components;
   for (const auto& [provenance, files, retired_directories] : records) {
     components.push_back(
@@ -53,8 +54,7 @@ std::vector<InstalledComponent> list_installed_components(const std::filesystem:
          .has_statement = provenance.statement.has_value(),
          .priority = provenance.statement ? provenance.statement->priority : 0,
          .size_bytes = files.get_stream_size()});
-    for (const TreeEntry& entry : files.get_entries())
-      components.back().overridden_count += is_file_overridden(provenance, files, entry, records) ? 1 : 0;
+    components.back().overridden_count = std::ranges::count(overridden_files, &files, &ListedEntry::files);
   }
   std::ranges::sort(components, {}, [](const InstalledComponent& component) {
     return std::tie(component.priority, component.name);

@@ -77,7 +77,10 @@ TEST_F(ComponentCoexistenceTest, UninstallOfAMergedRecordOfAnEarlierReleaseKeeps
     ASSERT_TRUE(write_version_record(StateDirectory::open(disk, kOutputPath).value(), merged, &index));
   }
   const Snapshot both = make_text_files({{"game", "1"}, {"moon", "1"}});
+  // The fetch of the game cannot identify the record.
+  auto expansion_record = contents.records.extract(expansion->name);
   expect_installation(game, both);
+  contents.records.insert(std::move(expansion_record));
   const std::string name =
       get_installed_name(read_version_records(disk, kOutputPath).value().back().provenance);
   EXPECT_EQ(name, fmt::format("{} or {}", game->name, expansion->name));
@@ -88,6 +91,38 @@ TEST_F(ComponentCoexistenceTest, UninstallOfAMergedRecordOfAnEarlierReleaseKeeps
   expect_installation(expansion, both);
   ASSERT_TRUE(uninstall_version(disk, kOutputPath, "starfall/moon"));
   EXPECT_EQ(read_snapshot(disk), make_text_files({{"game", "1"}}));
+}
+
+TEST_F(ComponentCoexistenceTest, RecordOfAnEarlierReleaseGetsThePriorityOfItsVersion) {
+  const Snapshot game = make_text_files({{"game", "1"}, {"textures", "low"}});
+  const Version pack =
+      publish_tree(make_text_files({{"textures", "high"}}), {}, {}, {"starfall", "hd", {}, 1});
+  ASSERT_TRUE(install_version(pack));
+  {
+    const TreeIndex index = fetch_base(pack).index;
+    const Provenance earlier{.names = {pack->name}, .is_from_earlier_release = true};
+    ASSERT_TRUE(write_version_record(StateDirectory::open(disk, kOutputPath).value(), earlier, &index));
+  }
+  ASSERT_TRUE(install_version(publish_component("game", game)));
+  EXPECT_EQ(read_snapshot(disk).at("textures").bytes, "high");
+  ASSERT_TRUE(uninstall_version(disk, kOutputPath, "starfall/hd"));
+  EXPECT_EQ(read_snapshot(disk), game);
+}
+
+TEST_F(ComponentCoexistenceTest, AdoptionContinuesPastAVersionThatOnlyDropsAFile) {
+  const Snapshot first = make_text_files({{"game", "1"}, {"plugin", "1"}});
+  const Snapshot last = make_text_files({{"game", "3"}});
+  const Version subset =
+      publish_component("game", make_text_files({{"game", "1"}}), {publish_component("game", first)});
+  const Version version = publish_component("game", last, {subset});
+  replace_output(first);
+  expect_installation(version, last);
+  EXPECT_FALSE(disk.get_status("/games/output.rankcast/displaced").value());
+
+  // A component without a record can list the dropped file too.
+  replace_output(make_text_files({{"game", "1"}, {"plugin", "1"}, {"moon", "1"}}));
+  expect_installation(version, make_text_files({{"game", "3"}, {"moon", "1"}}));
+  EXPECT_TRUE(disk.get_status("/games/output.rankcast/displaced/plugin.1").value());
 }
 
 // Release 0.3.0 keeps the fields of a provenance when it installs other files.

@@ -1,24 +1,21 @@
-// Runs random sequences of publishes, updates, rollbacks, staged commits, uninstalls, copies and kills over
-// several components in one directory, and compares the directory with a model.
-// RANKCAST_COMPONENT_SEED_COUNT=N runs more seeds.
+// Runs random sequences of publishes, updates, rollbacks, staged commits, uninstalls, edits, copies, restored
+// backups and kills over several components in one directory. After each step, the files, the records and
+// each verification must agree with a model. RANKCAST_COMPONENT_SEED_COUNT=N runs more seeds.
+#include "tests/update/component_model.hpp"
+
 #include <gmock/gmock.h>
 
-#include "tests/update/tree_fixture.hpp"
+#include "testbed/disk/restricted_file_system.hpp"
 #include "update/commit/staged_commit.hpp"
 #include "update/commit/uninstallation.hpp"
 #include "update/outputs/output.hpp"
-#include "update/plan/overridden_files.hpp"
+#include "update/outputs/verifying_output.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr std::string_view kPlayerPrefix = "player ";
-
-struct ModelVersion {
-  std::shared_ptr<const Manifest> manifest;
-  Snapshot files;  ///< Without directories.
-  bool has_statement = false;
-};
+constexpr std::string_view kModelBackupPath = "/backup";
 
 struct ModelComponent {
   std::string label;
@@ -27,7 +24,6 @@ struct ModelComponent {
   /// Its first versions have no statement. The later ones adopt them.
   size_t unstated_version_count = 0;
   std::vector<ModelVersion> versions;
-  std::optional<ModelVersion> installed;
   std::optional<ModelVersion> staged;
 };
 
@@ -38,14 +34,19 @@ class ComponentModelTest : public TreeFixture {
     contents = {};
     disk = {};
     write_snapshot(disk, {});
+    file_system_.restrictions.ignores_case = seed % 3 == 2;
+    model_ = {};
+    backup_.reset();
+    has_unsaved_restore_ = has_copied_backup_over_ = lacks_state_ = false;
     player_files_.clear();
-    edited_paths_.clear();
     trace_.clear();
     components_ = {{"game", 0, 2}, {"moon", 0, 0}, {"hd", 1, 0}, {"textures", 1, 0}, {"voice", 0, SIZE_MAX}};
     for (ModelComponent& component : components_) publish_version(component);
-    for (int step = 0; step < 40 && !HasFailure(); ++step) {
+    for (int step = 0; step < 50 && !HasFailure(); ++step) {
       run_random_step(sample_element(components_));
       expect_model_files();
+      expect_model_records();
+      for (const auto& [label, version] : model_.installed) expect_verification(version);
     }
   }
 
@@ -57,102 +58,152 @@ class ComponentModelTest : public TreeFixture {
     return elements[random_.sample_below(elements.size())];
   }
 
+  bool sample_chance(uint64_t denominator) { return random_.sample_below(denominator) == 0; }
+
   void note_step(const std::string& kind, const std::string& subject) {
     ++step_counts[kind];
     trace_ += fmt::format("\n  {} {}", kind, subject);
   }
 
   void run_random_step(ModelComponent& component) {
-    const uint64_t choice = random_.sample_below(16);
+    const uint64_t choice = random_.sample_below(21);
     if (choice < 3) {
       publish_version(component);
       fetch_version(component, component.versions.back());
-    } else if (choice < 6) {
+    } else if (choice < 7) {
       fetch_version(component, sample_element(component.versions));
-    } else if (choice < 8) {
+    } else if (choice < 9) {
       kill_fetch(component, sample_element(component.versions));
-    } else if (choice == 8) {
-      copy_output();
     } else if (choice == 9) {
+      copy_output();
+    } else if (choice < 12) {
       uninstall_component(component);
-    } else if (choice < 14) {
+    } else if (choice < 16) {
       stage_version(component, sample_element(component.versions));
-    } else if (choice == 14) {
+    } else if (choice == 16) {
       commit_versions();
+    } else if (choice < 19) {
+      backup_ && !sample_chance(4) ? restore_backup() : create_backup();
     } else {
       write_player_file(component);
     }
   }
 
+  /// A file, a program or a link, in one of several spellings if the file system ignores case.
+  void add_contested_entry(Snapshot& files, std::string directory, int index) {
+    const bool ignores_case = file_system_.restrictions.ignores_case;
+    std::array types{EntryType::kFile, EntryType::kFile, EntryType::kExecutable, EntryType::kLink};
+    directory += fmt::format("/{}{}", ignores_case && sample_chance(3) ? 'D' : 'd', index);
+    files[directory + (ignores_case && sample_chance(3) ? "/Entry" : "/entry")] = {
+        sample_element(types), fmt::format("content-{}", random_.sample_below(3))};
+  }
+
   /// All names differ only in a number, a base can be of any component, and components share files and a
   /// program. None of that may decide a deletion.
   void publish_version(ModelComponent& component) {
-    ModelVersion version{.has_statement = component.versions.size() >= component.unstated_version_count};
-    version.files[component.label + ".version"] = {EntryType::kFile, std::to_string(contents.records.size())};
+    Snapshot files{
+        {component.label + ".version", {EntryType::kFile, std::to_string(contents.records.size())}}};
     for (int index = 0; index < 4; ++index) {
-      if (random_.sample_below(3) > 0)
-        version.files[fmt::format("common/{}", index)] = {EntryType::kExecutable,
-                                                          make_random_text(500, index)};
-      if (random_.sample_below(2) == 0) {
-        version.files[fmt::format("data{}/{}-{}", index % 2, component.label, index)] = {
+      if (!sample_chance(3))
+        files[fmt::format("common/{}", index)] = {EntryType::kExecutable, make_random_text(500, index)};
+      if (sample_chance(2)) {
+        files[fmt::format("data{}/{}-{}", index % 2, component.label, index)] = {
             EntryType::kFile, make_random_text(100, random_.sample_below(3))};
       }
     }
-    for (int index = 0; index < 3 && version.has_statement; ++index) {
-      if (random_.sample_below(2) == 0) {
-        version.files[fmt::format("contested/{0}/{0}", index)] = {
-            EntryType::kFile, make_random_text(100, random_.sample_below(4))};
-      }
+    const bool has_statement = component.versions.size() >= component.unstated_version_count;
+    for (int index = 0; index < 3 && has_statement; ++index) {
+      if (sample_chance(2)) add_contested_entry(files, "contested", index);
     }
+    if (sample_chance(3)) add_contested_entry(files, "unranked", 0);
     std::vector<Version> bases;
-    if (!component.versions.empty() && random_.sample_below(3) > 0)
+    if (!component.versions.empty() && !sample_chance(3))
       bases.push_back(sample_element(component.versions).manifest);
     if (ModelComponent& other = sample_element(components_); &other != &component && !other.versions.empty())
       bases.push_back(sample_element(other.versions).manifest);
+    ModelVersion version{.label = component.label, .files = fold_paths(files)};
     ComponentArguments arguments;
-    if (version.has_statement) {
-      arguments = {"starfall", component.label, {}, component.priority};
+    if (has_statement) {
+      version.priority = sample_chance(6) ? 1 - component.priority : component.priority;
+      arguments = {"starfall", component.label, {}, *version.priority};
       for (size_t index = 0; index < component.unstated_version_count; ++index)
         arguments.adopted_names.push_back(component.versions[index].manifest->name);
     }
-    version.manifest = publish_tree(make_directory_snapshot(version.files), bases, {}, arguments);
-    note_step("publish", fmt::format("{} {}", component.label, version.manifest->name));
+    version.manifest = publish_tree(make_directory_snapshot(files), bases, {}, arguments);
+    std::string description = fmt::format("{} {} priority {}", component.label, version.manifest->name,
+                                          has_statement ? std::to_string(*version.priority) : "none");
+    for (const auto& [path, entry] : files) {
+      if (entry.bytes.starts_with("content-"))
+        description += fmt::format(" {}={}:{}", path, static_cast<int>(entry.type), entry.bytes);
+    }
+    note_step("publish", description);
     component.versions.push_back(std::move(version));
   }
 
+  /// Omits the directories and the reserved entries.
+  static Snapshot fold_paths(const Snapshot& snapshot) {
+    Snapshot files;
+    for (const auto& [path, entry] : snapshot) {
+      if (entry.type != EntryType::kDirectory && !path.starts_with(kReservedPathPrefix))
+        files[testbed::fold_ascii_case(path)] = entry;
+    }
+    return files;
+  }
+
   /// Only two versions without a statement need the channel.
-  void select_channel(const ModelComponent& component, const ModelVersion& version) {
-    channel_name = version.has_statement && random_.sample_below(2) == 0 ? "" : "/channel/" + component.label;
+  Result<> run_fetch(const ModelVersion& version, bool defers_commit,
+                     const std::function<bool()>& is_killed = {}) {
+    const std::string name = version.priority && (defers_commit || sample_chance(2))
+                                 ? version.manifest->name
+                                 : "/channel/" + version.label;
+    MemoryFetch fetch(contents);
+    const auto output = open_output(file_system_, fetch.executor, kOutputPath,
+                                    {.requested_name = name, .defers_commit = defers_commit});
+    RANKCAST_RETURN_IF_ERROR(output);
+    fetch.begin_content(**output, version.manifest);
+    Result<> result = fetch.run_fetch(is_killed);
+    if (!is_killed || !is_killed()) (*output)->remove_unused_staging();
+    return result;
+  }
+
+  /// A command may ask for the fetch of a component that the model knows to be damaged.
+  void run_with_repairs(const std::function<Result<>()>& run_command) {
+    Result<> result = run_command();
+    for (size_t count = 0; !result && count < 2 * components_.size(); ++count) {
+      const auto named = std::ranges::find_if(model_.installed, [&](const auto& item) {
+        return result.error().message.ends_with(fmt::format("fetch {} first", item.second.manifest->name));
+      });
+      if (result.error().code != ErrorCode::kConflict || named == model_.installed.end() ||
+          !model_.is_component_damaged(named->first))
+        break;
+      note_step("requested repair", result.error().message);
+      fetch_version(*std::ranges::find(components_, named->first, &ModelComponent::label),
+                    ModelVersion(named->second));
+      result = run_command();
+    }
+    ASSERT_TRUE(result) << result.error().message << trace_;
   }
 
   void fetch_version(ModelComponent& component, const ModelVersion& version) {
     note_step("fetch", version.manifest->name);
-    select_channel(component, version);
-    const Result<uint64_t> result = install_version(version.manifest);
-    ASSERT_TRUE(result) << result.error().message << trace_;
-    component.installed = version;
+    run_with_repairs([&] { return run_fetch(version, false); });
+    model_.mark_repaired(version.label);
+    model_.install_version(version);
     component.staged.reset();
-  }
-
-  Result<> run_staging(const ModelVersion& version, const std::function<bool()>& is_killed) {
-    MemoryFetch fetch(contents);
-    const auto output = open_output(disk, fetch.executor, kOutputPath,
-                                    {.requested_name = version.manifest->name, .defers_commit = true});
-    RANKCAST_RETURN_IF_ERROR(output);
-    fetch.begin_content(**output, version.manifest);
-    return fetch.run_fetch(is_killed).map([&] { (*output)->remove_unused_staging(); });
+    has_unsaved_restore_ = lacks_state_ = false;
+    EXPECT_THAT(list_damaged_paths(version), testing::IsEmpty()) << trace_;
   }
 
   /// A kill may cost the staged version of this component, but not that of another.
   void stage_version(ModelComponent& component, const ModelVersion& version) {
-    if (!version.has_statement) return;
-    if (random_.sample_below(2) == 0) {
+    if (!version.priority) return;
+    if (sample_chance(2)) {
       note_step("killed stage", version.manifest->name);
-      run_killed_operation([&](const auto& is_killed) { std::ignore = run_staging(version, is_killed); }, 40);
+      run_killed_operation([&](const auto& is_killed) { std::ignore = run_fetch(version, true, is_killed); },
+                           40);
     }
     note_step("stage", version.manifest->name);
-    const Result<> result = run_staging(version, {});
-    ASSERT_TRUE(result) << result.error().message << trace_;
+    run_with_repairs([&] { return run_fetch(version, true); });
     component.staged = version;
   }
 
@@ -161,38 +212,45 @@ class ComponentModelTest : public TreeFixture {
         components_, [](const auto& component) { return component.staged.has_value(); });
     if (staged_count == 0) return;
     note_step(staged_count > 1 ? "commit of several" : "commit", "");
-    const auto result = commit_staged_output(disk, kOutputPath, 0);
-    // Only the edit of a file that a staged version keeps can fail the commit. A fetch repairs that.
-    EXPECT_TRUE(result || std::ranges::any_of(edited_paths_,
-                                              [&](const std::string& path) {
-                                                return result.error().message.find(path + " has changed") !=
-                                                       std::string::npos;
-                                              }))
-        << result.error().message << trace_;
+    const auto result = commit_staged_output(file_system_, kOutputPath, 0);
+    const Snapshot files = read_snapshot(disk);
+    std::vector<ModelVersion> committed;
+    for (ModelComponent& component : components_) {
+      if (component.staged && (result || is_version_present(files, *component.staged)))
+        committed.push_back(*component.staged);
+    }
+    // A commit cannot repair a file that it has not staged.
+    const bool had_damage = model_.has_had_damage();
+    for (const ModelVersion& version : committed) model_.install_version(version);
+    EXPECT_TRUE(result || had_damage) << result.error().message << trace_;
     if (!result) note_step("failed commit", result.error().message);
     for (ModelComponent& component : components_) {
       if (component.staged && !result) fetch_version(component, ModelVersion(*component.staged));
-      if (component.staged) component.installed = std::exchange(component.staged, std::nullopt);
+      component.staged.reset();
     }
   }
 
+  static bool is_version_present(const Snapshot& files, const ModelVersion& version) {
+    const auto file = files.find(version.label + ".version");
+    return file != files.end() && file->second == version.files.at(file->first);
+  }
+
   void uninstall_component(ModelComponent& component) {
-    if (!component.installed) return;
-    const std::string name = component.installed->manifest->name;
+    if (!model_.installed.contains(component.label)) return;
     commit_versions();
-    const std::string installed_name =
-        component.installed->has_statement ? "starfall/" + component.label : name;
-    note_step("uninstall", installed_name);
-    if (random_.sample_below(2) == 0) {
-      run_killed_operation([&](const auto& /*is_killed*/) {
-        std::ignore = uninstall_version(disk, kOutputPath, installed_name);
-      });
-      if (read_snapshot(disk).contains(component.label + ".version")) return;
+    const ModelVersion version = model_.installed.at(component.label);
+    const std::string name = version.priority ? "starfall/" + component.label : version.manifest->name;
+    const auto run_uninstall = [&] {
+      return uninstall_version(file_system_, kOutputPath, name).map([](const auto& /*paths*/) {});
+    };
+    note_step("uninstall", name);
+    if (sample_chance(2)) {
+      run_killed_operation([&](const auto& /*is_killed*/) { std::ignore = run_uninstall(); });
+      if (is_version_present(read_snapshot(disk), version)) return;
     } else {
-      const auto result = uninstall_version(disk, kOutputPath, installed_name);
-      ASSERT_TRUE(result) << result.error().message << trace_;
+      run_with_repairs(run_uninstall);
     }
-    component.installed.reset();
+    model_.uninstall_component(component.label);
   }
 
   /// Runs `operation` until a random change of the disk, which fails like all later ones, and then recovers.
@@ -205,90 +263,174 @@ class ComponentModelTest : public TreeFixture {
     });
     operation([&] { return remaining_count <= 0; });
     disk.set_fault_injector({});
-    if (random_.sample_below(2) == 0) disk.cut_power();
-    const Result<RecoveryReport> report = recover_output(disk, kOutputPath);
+    if (sample_chance(2)) disk.cut_power();
+    const Result<RecoveryReport> report = recover_output(file_system_, kOutputPath);
     ASSERT_TRUE(report) << report.error().message << trace_;
     if (report->action != RecoveryAction::kNone) note_step("recovery", "");
   }
 
   void kill_fetch(ModelComponent& component, const ModelVersion& version) {
     if (component.staged) commit_versions();
+    const bool was_present = is_version_present(read_snapshot(disk), version);
     note_step("killed fetch", version.manifest->name);
-    select_channel(component, version);
-    run_killed_operation(
-        [&](const auto& is_killed) { std::ignore = install_version(version.manifest, is_killed); });
-    const std::string path = component.label + ".version";
-    if (read_snapshot(disk)[path] == version.files.at(path)) component.installed = version;
+    run_killed_operation([&](const auto& is_killed) { std::ignore = run_fetch(version, false, is_killed); });
+    if (!is_version_present(read_snapshot(disk), version)) return;
+    was_present ? model_.mark_displaced_entries(version) : model_.install_version(version);
   }
 
-  /// A copy lacks the state directory. It has the records only if a version with a statement is installed.
+  /// Only then does a copy of the output have all records.
+  [[nodiscard]] bool is_output_portable() const {
+    return !has_unsaved_restore_ && model_.leftovers.empty() &&
+           std::ranges::any_of(model_.installed,
+                               [](const auto& item) { return item.second.priority.has_value(); });
+  }
+
+  /// A copy lacks the state directory.
   void copy_output() {
-    if (std::ranges::none_of(components_, [](const ModelComponent& component) {
-          return component.installed && component.installed->has_statement;
-        }))
-      return;
     commit_versions();
+    if (!is_output_portable()) return;
     note_step("copy", "");
-    for (const auto& [path, entry] : read_snapshot(disk, "/games/output.rankcast/displaced"))
-      player_files_.erase(entry.bytes);
     ASSERT_TRUE(remove_recursively(disk, "/games/output.rankcast") && disk.sync_directory("/games"));
+    lacks_state_ = true;
+    player_files_ = list_player_files();
   }
 
-  /// It adds a save, or edits a file of the component.
-  void write_player_file(const ModelComponent& component) {
-    if (!component.installed) return;
-    const std::string bytes = fmt::format("{}{}", kPlayerPrefix, trace_.size());
-    const Snapshot& files = component.installed->files;
-    std::string path = std::next(files.begin(), random_.sample_below(files.size()))->first;
-    if (path.ends_with(".version") || path.starts_with("contested") || random_.sample_below(2) == 0)
-      path += fmt::format(".{}.sav", trace_.size());
-    note_step("player file", path);
-    player_files_.erase(read_snapshot(disk)[path].bytes);
-    write_snapshot(disk, {{path, {EntryType::kFile, bytes}}});
-    player_files_.insert(bytes);
-    edited_paths_.insert(path);
-  }
-
-  [[nodiscard]] Snapshot list_expected_files() const {
-    Snapshot expected;
-    // The components are in ascending order of their priorities and labels, except for one without
-    // statements.
-    for (const ModelComponent& component : components_) {
-      for (const auto& [path, entry] : component.installed.value_or(ModelVersion()).files)
-        expected[path] = entry;
+  void copy_entries(const std::filesystem::path& source, const std::filesystem::path& spelled_destination) {
+    const std::filesystem::path destination = file_system_.resolve_path(spelled_destination);
+    const FileStatus status = disk.get_link_status(source).value().value();
+    if (status.is_directory) {
+      ASSERT_TRUE(disk.create_directories(destination));
+      for (const std::string& name : disk.list_directory(source).value_or(std::vector<std::string>()))
+        copy_entries(source / name, destination / name);
+    } else if (status.is_symbolic_link) {
+      ASSERT_TRUE(disk.remove_file(destination) &&
+                  disk.create_link(destination, disk.read_link(source).value()));
+    } else {
+      ASSERT_TRUE(disk.remove_file(destination) &&
+                  disk.write_file(destination, disk.read_file(source).value()));
+      const auto file = disk.open_file(destination, OpenMode::kRead).value();
+      ASSERT_TRUE(file->set_executable(status.is_executable) && file->sync_data());
     }
-    return expected;
+    ASSERT_TRUE(disk.sync_directory(destination.parent_path()));
+  }
+
+  void create_backup() {
+    if (!is_output_portable()) return;
+    note_step("backup", "");
+    ASSERT_TRUE(remove_recursively(disk, kModelBackupPath));
+    copy_entries(kOutputPath, kModelBackupPath);
+    backup_ = model_;
+  }
+
+  /// The state directory stays.
+  void restore_backup() {
+    commit_versions();
+    // Without the state directory, the backup would overwrite the only records of the other files.
+    const bool is_copied_over = !lacks_state_ && sample_chance(2);
+    note_step(is_copied_over ? "backup copied over" : "restore", "");
+    if (is_copied_over) {
+      model_.add_backup(*backup_);
+    } else {
+      ASSERT_TRUE(remove_recursively(disk, kOutputPath));
+      model_ = *backup_;
+    }
+    copy_entries(kModelBackupPath, kOutputPath);
+    has_unsaved_restore_ = true;
+    has_copied_backup_over_ |= is_copied_over;
+    player_files_ = list_player_files();
+  }
+
+  /// It adds a save, or edits or deletes a file of the component.
+  void write_player_file(const ModelComponent& component) {
+    if (!model_.installed.contains(component.label)) return;
+    const Snapshot& files = model_.installed.at(component.label).files;
+    std::string path = std::next(files.begin(), random_.sample_below(files.size()))->first;
+    const bool is_save = path.ends_with(".version") || sample_chance(3);
+    const bool is_deletion = !is_save && sample_chance(3);
+    if (is_save) path += fmt::format(".{}.sav", trace_.size());
+    note_step(is_deletion ? "player deletion" : "player file", path);
+    const std::filesystem::path full_path =
+        file_system_.resolve_path(std::filesystem::path(kOutputPath) / path);
+    ASSERT_TRUE(disk.remove_file(full_path));
+    if (!is_deletion) {
+      ASSERT_TRUE(
+          disk.write_file(full_path, as_byte_span(fmt::format("{}{}", kPlayerPrefix, trace_.size()))));
+    }
+    std::ignore = disk.sync_directory(full_path.parent_path());
+    player_files_ = list_player_files();
+    model_.mark_damaged(path);
+  }
+
+  [[nodiscard]] std::set<std::string> list_player_files() {
+    std::set<std::string> files;
+    for (const auto& [path, entry] : read_snapshot(disk, "/games")) {
+      if (entry.bytes.starts_with(kPlayerPrefix)) files.insert(entry.bytes);
+    }
+    return files;
   }
 
   void expect_model_files() {
-    Snapshot actual = read_snapshot(disk);
-    std::set<std::string> lost_files = player_files_;
-    for (const auto& [path, entry] : read_snapshot(disk, "/games/output.rankcast/displaced")) {
-      EXPECT_TRUE(entry.type == EntryType::kDirectory || lost_files.erase(entry.bytes) == 1)
+    EXPECT_EQ(list_player_files(), player_files_) << trace_;
+    for (const auto& [path, entry] : fold_paths(read_snapshot(disk, "/games/output.rankcast/displaced"))) {
+      EXPECT_TRUE(entry.bytes.starts_with(kPlayerPrefix) || path.starts_with("unranked") ||
+                  has_copied_backup_over_)
           << "a published file is displaced: " << path << trace_;
     }
-    Snapshot expected = list_expected_files();
-    std::erase_if(actual, [&](const auto& item) {
-      const auto& [path, entry] = item;
-      if (lost_files.erase(entry.bytes) == 1) expected.erase(path);
-      return entry.type == EntryType::kDirectory || entry.bytes.starts_with(kPlayerPrefix) ||
-             path.starts_with(kReservedPathPrefix);
-    });
-    EXPECT_THAT(lost_files, testing::IsEmpty()) << trace_;
-    const Snapshot overridden =
-        read_snapshot(disk, std::filesystem::path(kOutputPath) / kOverriddenDirectoryName);
-    step_counts["with overridden files"] += overridden.size() > 1 ? 1 : 0;
-    for (const auto& [path, entry] : expected)
+    const Snapshot actual = fold_paths(read_snapshot(disk));
+    for (const auto& [path, entry] : model_.list_expected_files())
       EXPECT_TRUE(actual.contains(path) && actual.at(path) == entry)
           << "missing or wrong: " << path << trace_;
     for (const auto& [path, entry] : actual)
-      EXPECT_TRUE(expected.contains(path)) << "stale: " << path << trace_;
+      EXPECT_TRUE(entry.bytes.starts_with(kPlayerPrefix) || model_.lists_entry(path, entry))
+          << "stale: " << path << trace_;
+    step_counts["with overridden files"] +=
+        read_snapshot(disk, "/games/output/.rankcast-overridden").size() > 1 ? 1 : 0;
   }
 
+  void expect_model_records() {
+    std::multiset<std::string> expected_names;
+    for (const auto& [label, version] : model_.installed) expected_names.insert(version.manifest->name);
+    const auto records = read_version_records(file_system_, kOutputPath);
+    ASSERT_TRUE(records) << records.error().message << trace_;
+    std::multiset<std::string> names;
+    for (const VersionRecord& record : *records) names.insert(record.provenance.version_name);
+    EXPECT_EQ(names, expected_names) << trace_;
+  }
+
+  std::set<std::string> list_damaged_paths(const ModelVersion& version) {
+    MemoryFetch fetch(contents);
+    VerificationReport report;
+    const auto output = make_verifying_output(file_system_, fetch.executor, kOutputPath, report);
+    fetch.begin_content(*output, version.manifest);
+    const Result<> result = fetch.run_fetch();
+    EXPECT_TRUE(result) << result.error().message << trace_;
+    std::set<std::string> paths;
+    for (const DamagedEntry& entry : report.damaged_entries)
+      paths.insert(testbed::fold_ascii_case(entry.path));
+    return paths;
+  }
+
+  void expect_verification(const ModelVersion& version) {
+    const std::set<std::string> damaged_paths = list_damaged_paths(version);
+    const Snapshot actual = fold_paths(read_snapshot(disk));
+    for (const auto& [path, entry] : version.files) {
+      if (!actual.contains(path) || !model_.accepts_bytes(version, path, actual.at(path).bytes)) {
+        EXPECT_TRUE(damaged_paths.contains(path)) << version.label << " passes with " << path << trace_;
+      } else if (!model_.is_path_damaged(path)) {
+        EXPECT_FALSE(damaged_paths.contains(path)) << version.label << " fails with " << path << trace_;
+      }
+    }
+  }
+
+  testbed::RestrictedFileSystem file_system_{disk};
   Random random_{0};
   std::vector<ModelComponent> components_;
+  OutputModel model_;
+  std::optional<OutputModel> backup_;
+  bool lacks_state_ = false;
+  bool has_unsaved_restore_ = false;
+  bool has_copied_backup_over_ = false;
   std::set<std::string> player_files_;  ///< Their contents.
-  std::set<std::string> edited_paths_;
   std::string trace_;
 };
 

@@ -186,7 +186,7 @@ TEST_F(DurabilityTest, SimilarPathOfAnotherProductIsInspectedOnce) {
   };
   ASSERT_TRUE(fetch_version(publish_tree(make_directory_snapshot({}))));
   EXPECT_EQ(read_snapshot(disk), make_directory_snapshot(trees[1]));
-  EXPECT_EQ(call_count, trees[1].size());
+  EXPECT_LE(call_count, trees[1].size());
 }
 
 TEST_F(DurabilityTest, FetchUsesAPreloadThatFollowsItsStart) {

@@ -1,18 +1,15 @@
-// Fits the plan of one version to the other components in its output, just before the commit. Those can have
-// changed since a version was staged. See docs/installation.md.
+// Carries out plan_shared_paths() just before the commit, as far as that needs no change of a listed path.
 #pragma once
 
 #include "update/commit/staging_locations.hpp"
 
 namespace rankcast {
 
-enum class PlanAge : uint8_t { kCurrent, kStaged };
-
-/// Stores the files that are overridden from now on, and stages those that no longer are. If the commit then
-/// has other entries than `index`, it returns them, and `plan` gets `index` as its `recorded_index`. The
-/// error is ErrorCode::kConflict if a file to restore is lost. It blocks.
+/// Stores the files that are overridden from now on, and stages the entries that no longer are. If the commit
+/// then has other entries than `index`, it returns them, and `plan` gets `index` as its `recorded_index`. It
+/// blocks.
 Result<std::optional<TreeIndex>> apply_component_overlay(const StateDirectory& state,
                                                          StagingLocations& locations, const TreeIndex& index,
-                                                         PlanAge age, CommitPlan& plan);
+                                                         CommitPlan& plan);
 
 }  // namespace rankcast

@@ -271,7 +271,12 @@ Result<> DirectoryCommit::set_phase(CommitPhase phase) {
 }
 
 Result<> DirectoryCommit::prepare_root() {
-  if (!plan_->is_first_installation) return create_update_marker(*file_system_, plan_->root.path);
+  if (!plan_->is_first_installation) {
+    return create_update_marker(*file_system_, plan_->root.path).map([this] {
+      if (plan_->has_other_versions && !plan_->has_mixed_versions)
+        write_marked_version(*file_system_, plan_->root.path, plan_->provenance);
+    });
+  }
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_->root.path));
   return file_system_->sync_directory(plan_->root.path.parent_path());
 }

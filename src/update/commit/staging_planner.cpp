@@ -239,7 +239,7 @@ SpaceCounter count_required_space(FileSystem& file_system, const StagingLocation
     if (entry_plan.action == EntryAction::kInstall)
       counter.add_entry(directories[entry_plan.location_index], entry);
   }
-  if (plan.overlay_bytes > 0) counter.add_entry(plan.root.path, {.range = {0, plan.overlay_bytes}});
+  counter.add_copied_files(plan.root.path, plan.copied_files);
   if (!counter.get_volumes().empty()) counter.add_commit_state(directories.front(), tree_index);
   for (const auto& [entry_index, range] : staged_ranges) {
     const TreeEntry& entry = files.get_entries()[entry_index];

@@ -6,18 +6,9 @@
 #include "update/commit/staging_planner.hpp"
 #include "update/commit/version_commit.hpp"
 #include "update/plan/change_planner.hpp"
-#include "update/plan/overridden_files.hpp"
 
 namespace rankcast {
 namespace {
-
-/// Releases before 0.5.0 have not recorded which of the names is that of the installed version.
-std::string get_version_names(const Provenance& provenance) {
-  if (!provenance.is_from_earlier_release) return provenance.get_display_name();
-  std::set<std::string> names = provenance.names;
-  std::erase_if(names, [](const std::string& name) { return !name.starts_with('/'); });
-  return fmt::format("{}", fmt::join(names, " or "));
-}
 
 Result<Provenance> find_installed_version(FileSystem& file_system, const std::filesystem::path& output_path,
                                           const std::string& name) {
@@ -43,30 +34,6 @@ Result<> check_earlier_record(const Provenance& provenance, const InstalledVersi
                     get_installed_name(provenance));
 }
 
-/// An entry that has displaced that of another version would stay, because the store has no copy to restore.
-Result<> check_displacing_entries(FileSystem& file_system, const LocalRoot& root, const VersionRecord& record,
-                                  std::span<const VersionRecord> others) {
-  PathInspector inspector(file_system, root);
-  for (const TreeEntry& entry : record.files.get_entries()) {
-    const std::string path = entry.get_path();
-    const EntryContent content = get_listed_content(record.files, entry);
-    const auto other = std::ranges::find_if(
-        others, [&](const VersionRecord& version) { return version.files.find_entry(path).has_value(); });
-    if (other == others.end() ||
-        (record.provenance.statement && is_file_type(entry.type) && find_supplied_file(others, path)) ||
-        std::ranges::any_of(
-            others, [&](const VersionRecord& version) { return lists_content(version, path, content); }))
-      continue;
-    const auto status = inspector.get_status(path);
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (*status && read_entry_content(file_system, root.path / path, **status) == content) {
-      return make_error(ErrorCode::kConflict, "cannot restore {}, because it was displaced; fetch {} first",
-                        (root.path / path).string(), get_version_names(other->provenance));
-    }
-  }
-  return {};
-}
-
 /// An uninstall is the update to a version without entries.
 Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& locations,
                                const std::string& name) {
@@ -82,8 +49,7 @@ Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(file_system, output_path, *installed));
   const Result<LocalRoot> root = find_local_root(file_system, output_path, *installed, index);
   RANKCAST_RETURN_IF_ERROR(root);
-  for (const VersionRecord& record : installed->replaced)
-    RANKCAST_RETURN_IF_ERROR(check_displacing_entries(file_system, *root, record, installed->others));
+
   CommitPlan plan{.name = name,
                   .provenance = *provenance,
                   .root = *root,
@@ -99,7 +65,7 @@ Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& lo
 }  // namespace
 
 std::string get_installed_name(const Provenance& provenance) {
-  return provenance.statement ? provenance.statement->get_name() : get_version_names(provenance);
+  return provenance.statement ? provenance.statement->get_name() : format_version_names(provenance);
 }
 
 Result<std::vector<std::string>> uninstall_version(FileSystem& file_system,

@@ -9,16 +9,17 @@
 namespace rankcast {
 namespace {
 
-/// The commit verifies the copy. Only a complete one gets the name `staged_path`.
+/// Only a complete copy gets the name `staged_path`.
 Result<> stage_copy(FileSystem& file_system, const std::filesystem::path& source,
-                    const std::filesystem::path& staged_path, const TreeEntry& entry) {
+                    const std::filesystem::path& staged_path, const TreeEntry& entry,
+                    const EntryContent& content) {
   // A sweep removes the names with this suffix.
   const std::filesystem::path new_path = make_staging_path(staged_path, "-probe");
   RANKCAST_RETURN_IF_ERROR(file_system.remove_file(new_path));
   const auto file = file_system.open_replacement_file(new_path, OpenMode::kReadWriteOrCreate, {});
   RANKCAST_RETURN_IF_ERROR(file);
   RANKCAST_RETURN_IF_ERROR((*file)->set_executable(entry.type == EntryType::kExecutable));
-  RANKCAST_RETURN_IF_ERROR(copy_file_data(file_system, source, **file, entry.range.size_bytes));
+  RANKCAST_RETURN_IF_ERROR(copy_file_data(file_system, source, **file, content));
   RANKCAST_RETURN_IF_ERROR(file_system.rename_file(new_path, staged_path));
   return file_system.sync_directory(staged_path.parent_path());
 }
@@ -119,13 +120,19 @@ class StagedUpdatePlanner {
       RANKCAST_RETURN_IF_ERROR(status);
       if (*status) return {};
     }
+    if (entry.type == EntryType::kLink) {
+      const std::filesystem::path staged_path = locations_->get_staged_path(plan, entry, entry_plan);
+      RANKCAST_RETURN_IF_ERROR(file_system.remove_file(staged_path));
+      RANKCAST_RETURN_IF_ERROR(file_system.create_link(staged_path, entry.link_target));
+      return file_system.sync_directory(staged_path.parent_path());
+    }
     const std::filesystem::path stored_path =
         OverriddenFileStore(file_system, state_->get_output_path()).get_path(content);
     const auto stored_status = file_system.get_link_status(stored_path);
     RANKCAST_RETURN_IF_ERROR(stored_status);
     if (*stored_status)
-      return stage_copy(file_system, stored_path, locations_->get_staged_path(plan, entry, entry_plan),
-                        entry);
+      return stage_copy(file_system, stored_path, locations_->get_staged_path(plan, entry, entry_plan), entry,
+                        content);
     return make_error(
         ErrorCode::kIo, "{}{} has changed since {} was staged",
         staged != nullptr && staged->action == EntryAction::kInstall ? "the staged copy of " : "",

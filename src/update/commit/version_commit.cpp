@@ -20,7 +20,8 @@ void record_file_stamps(const StateDirectory& state, const FileTable& files, con
 
 Result<> commit_version(const StateDirectory& state, StagingLocations& locations, const TreeIndex& index,
                         CommitPlan& plan) {
-  const auto visible = apply_component_overlay(state, locations, index, PlanAge::kCurrent, plan);
+  RANKCAST_RETURN_IF_ERROR(save_reconciled_records(state));
+  const auto visible = apply_component_overlay(state, locations, index, plan);
   RANKCAST_RETURN_IF_ERROR(visible);
   const TreeIndex& committed_index = *visible ? **visible : index;
   DirectoryCommit commit(state, locations, committed_index, plan);

@@ -162,8 +162,10 @@ void DownloadPlanner::add_update_ranges(std::span<const RollbackDelta* const> de
 void DownloadPlanner::add_table_ranges() {
   const Pack& pack = remote_->get_pack();
   const TreeFooter& footer = remote_->get_footer();
+  const Bytes cached_index = read_cached_index(*file_system_, output_path_,
+                                               std::bind_front(&RemoteTree::rate_installed_index, remote_));
   const std::optional<ByteRange> patch =
-      installed_ ? footer.find_index_patch(installed_->hash) : std::nullopt;
+      footer.find_index_patch(identify_directory_version(cached_index).hash);
   requests_.push_back({&pack, patch.value_or(footer.index_frame)});
   const uint64_t plan_offset = footer.preload_frame.value_or(footer.index_frame).offset;
   requests_.push_back(

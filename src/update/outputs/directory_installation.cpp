@@ -21,7 +21,11 @@ class DirectoryInstallation final : public Installation {
         defers_commit_(defers_commit),
         was_link_(is_output_link()) {}
 
-  void set_provenance(const Provenance& provenance) override { provenance_ = provenance; }
+  void set_provenance(const Provenance& provenance,
+                      const std::vector<Provenance>& identified_versions) override {
+    provenance_ = provenance;
+    identified_versions_ = identified_versions;
+  }
 
   Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) override {
     index_ = &index;
@@ -30,6 +34,8 @@ class DirectoryInstallation final : public Installation {
     if (has_failed_sync_) RANKCAST_RETURN_IF_ERROR(remove_own_entries());
     // The previous owner of the lock, or the recovery, can have changed the output.
     RANKCAST_RETURN_IF_ERROR(has_output());
+    if (!identified_versions_.empty())
+      RANKCAST_RETURN_IF_ERROR(save_reconciled_records(*state_, identified_versions_));
     Result<CommitPlan> plan = begin_plan(*state_, name, provenance_, index, installed_);
     RANKCAST_RETURN_IF_ERROR(plan);
     plan_ = std::move(*plan);
@@ -54,20 +60,17 @@ class DirectoryInstallation final : public Installation {
            installed_.replaced.empty() && !plan_.has_mixed_versions && has_unrecorded_files(local);
   }
 
-  Result<> adopt_version(const std::string& name, const TreeIndex& index) override {
-    Provenance provenance = make_provenance(name, {}, provenance_.statement, index.files);
-    provenance.statement->predecessors.clear();
-    installed_.replaced.push_back({provenance, index.files});
-    return write_version_record(*state_, provenance, &index);
+  Result<> adopt_versions(std::span<const AdoptedVersion> versions) override {
+    return rankcast::adopt_versions(*state_, plan_.root, versions, index_->files, installed_);
   }
 
   Result<std::vector<LocalRange>> prepare_update(LocalTree& local) override {
     const FileTable& files = index_->files;
-    if (defers_commit_ && !installed_.others.empty()) invalidate_borrowed_files(local);
+    if (defers_commit_ && !installed_.others.empty())
+      RANKCAST_RETURN_IF_ERROR(invalidate_borrowed_files(local));
     RANKCAST_RETURN_IF_ERROR(plan_update(*state_, installed_, local, plan_));
     std::vector<PartialDownload> own_downloads = take_own_downloads();
     kept_version_name_ = find_kept_version(local);
-    plan_.overlay_bytes = count_overlay_bytes(installed_, files);
     installed_ = {};
     RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(plan_.root.path));
     RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system_, *locations_, files, plan_));
@@ -393,7 +396,8 @@ class DirectoryInstallation final : public Installation {
 
   /// A staged version gets its own copy of each file that only another component has, because that one can
   /// change before the commit.
-  void invalidate_borrowed_files(LocalTree& local) const {
+  Result<> invalidate_borrowed_files(LocalTree& local) const {
+    SharedPaths others(*file_system_, plan_.root, {installed_.others});
     const FileTable& files = index_->files;
     for (const TreeEntry& entry : files.get_entries()) {
       const size_t index = files.get_entry_index(entry);
@@ -402,9 +406,12 @@ class DirectoryInstallation final : public Installation {
       const auto has_file = [&](const VersionRecord& record) {
         return lists_content(record, path, get_listed_content(files, entry));
       };
-      if (is_path_listed(installed_.others, path) && std::ranges::none_of(installed_.replaced, has_file))
+      const auto other_entries = others.rank_entries(path);
+      RANKCAST_RETURN_IF_ERROR(other_entries);
+      if (!other_entries->empty() && std::ranges::none_of(installed_.replaced, has_file))
         local.invalidate_entry(index);
     }
+    return {};
   }
 
   /// Returns whether a file that no record lists is in the version's way, or at a path that it has retired.
@@ -498,6 +505,7 @@ class DirectoryInstallation final : public Installation {
   bool defers_commit_;
   bool was_link_;
   Provenance provenance_;
+  std::vector<Provenance> identified_versions_;
   std::optional<StateDirectory> state_;
   std::optional<StagingLocations> locations_;
   const TreeIndex* index_ = nullptr;

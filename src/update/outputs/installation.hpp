@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/staging_area.hpp"
+#include "update/plan/adoption.hpp"
 #include "update/scan/local_tree.hpp"
 #include "update/state/provenance.hpp"
 #include "update/state/staged_source.hpp"
@@ -14,8 +15,9 @@ class Installation {
  public:
   virtual ~Installation() = default;
 
-  /// Precedes open_root() for a directory.
-  virtual void set_provenance(const Provenance& /*provenance*/) {}
+  /// Precedes open_root() for a directory. The arguments are the results of EarlierRecordSearch.
+  virtual void set_provenance(const Provenance& /*provenance*/,
+                              const std::vector<Provenance>& /*identified_versions*/) {}
 
   /// Takes ownership of the output, for the version `name` with `index`. Returns the root for the LocalTree.
   virtual Result<LocalRoot> open_root(const std::string& name, const TreeIndex& index) = 0;
@@ -26,8 +28,8 @@ class Installation {
   /// Returns whether the scanned output can have an earlier version of the component that no record lists.
   [[nodiscard]] virtual bool may_have_unrecorded_version(const LocalTree& /*local*/) const { return false; }
 
-  /// Durably records such a version, so that the update replaces it.
-  virtual Result<> adopt_version(const std::string& /*name*/, const TreeIndex& /*index*/) { return {}; }
+  /// Durably records such versions, so that the update replaces them.
+  virtual Result<> adopt_versions(std::span<const AdoptedVersion> /*versions*/) { return {}; }
 
   /// Checks that the update can succeed, which includes its disk space. Each entry of `local` that then lacks
   /// `has_same_content` must be staged. Returns the ranges of those that an earlier fetch may have staged.

@@ -81,8 +81,10 @@ class TreeInstaller final : public TreeOutput {
     } else if (file_hash) {
       update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kRecentOnly, std::move(completion));
     } else {
-      const auto start_update = [this, &tasks, &tree,
-                                 completion = std::move(completion)](const Provenance& provenance) {
+      const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](
+                                    const Provenance& provenance,
+                                    const std::vector<Provenance>& identified_versions) {
+        directory_->set_provenance(provenance, identified_versions);
         update_directory(tree, tasks, provenance, completion);
       };
       record_search_.emplace(tasks, tree, start_update)
@@ -100,7 +102,6 @@ class TreeInstaller final : public TreeOutput {
         completion(now);
         return;
       }
-      directory_->set_provenance(provenance);
       update_.emplace(*file_system_, tasks, tree, *directory_,
                       options_.trusts_unchanged_files ? StampUse::kTrust : StampUse::kDefer, completion);
     };

@@ -45,10 +45,9 @@ void TreeUpdate::adopt_unrecorded_version() {
     prepare_staging();
     return;
   }
-  const auto record_version = [this](const std::string& name, const TreeIndex* index) {
+  const auto record_version = [this](const std::vector<AdoptedVersion>& versions) {
     tasks_->run_task(
-        DiskQueue::kScanAndCommit,
-        [=, this] { return index != nullptr ? installation_->adopt_version(name, *index) : Result<>(); },
+        DiskQueue::kScanAndCommit, [this, &versions] { return installation_->adopt_versions(versions); },
         continue_with(&TreeUpdate::prepare_staging));
   };
   adoption_search_.emplace(*remote_, *local_, record_version).find_version();

@@ -3,7 +3,7 @@
 #include "client/output_comparison.hpp"
 #include "update/commit/commit_log.hpp"
 #include "update/outputs/format_dispatcher.hpp"
-#include "update/plan/installed_versions.hpp"
+#include "update/plan/shared_path_planner.hpp"
 #include "update/reader/tree_output.hpp"
 #include "update/scan/local_tree.hpp"
 
@@ -52,10 +52,22 @@ class TreeVerifier final : public TreeOutput {
 
   Result<> open_local_tree(const RemoteTree& tree) {
     const TreeIndex& index = tree.get_index();
-    local_
-        .emplace(*target_.file_system,
-                 read_local_root(*target_.file_system, target_.path, tree.make_provenance({}), index), index)
-        .require_read_access();
+    FileSystem& file_system = *target_.file_system;
+    Result<LocalRoot> root = LocalRoot{target_.path};
+    unsupplied_paths_.clear();
+    if (!index.file_hash) {
+      auto installed = read_installed_versions(file_system, target_.path, tree.make_provenance({}), index);
+      // The records can be private to the owner of the output.
+      if (!installed && installed.error().file_cause == FileErrorCause::kAccessDenied)
+        installed = InstalledVersions();
+      RANKCAST_RETURN_IF_ERROR(installed);
+      root = find_local_root(file_system, target_.path, *installed, index);
+      RANKCAST_RETURN_IF_ERROR(root);
+      auto paths = find_unsupplied_paths(file_system, *root, *installed, index.files);
+      RANKCAST_RETURN_IF_ERROR(paths);
+      unsupplied_paths_ = std::move(*paths);
+    }
+    local_.emplace(file_system, *root, index).require_read_access();
     return {};
   }
 
@@ -69,11 +81,13 @@ class TreeVerifier final : public TreeOutput {
       const LocalEntry& local = local_->get_entry(index.files.get_entry_index(entry));
       const bool is_overridden = local_->get_root().overridden_files.contains(entry.get_path());
       // The scan has read the copy in the store instead.
-      if (is_overridden &&
-          target_.file_system->get_link_status(target_.path / entry.get_path()) == std::nullopt) {
-        report.damaged_entries.push_back({entry.get_path(), describe_damage(entry.type, {})});
+      if (const auto path =
+              is_overridden ? unsupplied_paths_.find(entry.get_path()) : unsupplied_paths_.end();
+          path != unsupplied_paths_.end()) {
+        report.damaged_entries.push_back({path->first, describe_damage(entry.type, {path->second})});
         continue;
       }
+      if (is_overridden && entry.type == EntryType::kLink) continue;
       const bool has_mode = !local.has_fixed_mode && !index.file_hash && !is_overridden;
       if (local.has_same_content && (local.type == entry.type || !has_mode)) continue;
       report.damaged_entries.push_back({index.file_hash ? target_.path.filename().string() : entry.get_path(),
@@ -84,6 +98,7 @@ class TreeVerifier final : public TreeOutput {
 
   VerificationTarget target_;
   std::optional<LocalTree> local_;
+  std::map<std::string, std::optional<EntryType>> unsupplied_paths_;  ///< See find_unsupplied_paths().
   FetchProgress progress_;
   std::atomic<uint64_t> intact_bytes_ = 0;
 };

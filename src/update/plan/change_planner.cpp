@@ -1,21 +1,11 @@
 #include "update/plan/change_planner.hpp"
 
-#include <utility>
+#include "update/plan/shared_path_planner.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr const char* kMissingTargetReason = "it is a link to a moved directory, whose target is missing";
-
-/// By size and modification time, which all spellings of an entry share: whether one is not the listed
-/// spelling.
-using Spellings = std::map<std::pair<uint64_t, int64_t>, bool>;
-
-/// The paths of other components with one result of reduce_spelling().
-struct SimilarPaths {
-  std::vector<const TreeEntry*> uninspected_entries;
-  Spellings spellings;
-};
 
 class ChangePlanner {
  public:
@@ -26,7 +16,8 @@ class ChangePlanner {
         installed_(&installed),
         plan_(&plan),
         files_(&local.get_index().files),
-        inspector_(file_system, plan.root) {}
+        inspector_(file_system, plan.root),
+        others_(file_system, plan.root, {installed.others}) {}
 
   Result<> plan_changes() {
     RANKCAST_RETURN_IF_ERROR(plan_obsolete_paths());
@@ -34,7 +25,10 @@ class ChangePlanner {
     for (size_t index = 0; index < files_->get_entries().size(); ++index)
       RANKCAST_RETURN_IF_ERROR(plan_entry(index));
     std::ranges::sort(plan_->removals, std::greater(), &Removal::path);
-    return {};
+    return plan_shared_paths(*file_system_, *installed_, *files_, *plan_).map([this](const auto& changes) {
+      plan_->copied_files = list_copied_files(changes);
+      local_->set_copied_files(plan_->copied_files);
+    });
   }
 
  private:
@@ -62,46 +56,13 @@ class ChangePlanner {
                    .verified_times = content ? times : get_file_times(**status)};
   }
 
-  /// Returns whether another component lists the existing `path` in another spelling, which the file system
-  /// ignores.
-  Result<bool> is_respelled_by_other_version(const std::string& path) {
-    if (!other_paths_) {
-      other_paths_.emplace();
-      for (const VersionRecord& record : installed_->others) {
-        for (const TreeEntry& entry : record.files.get_entries())
-          (*other_paths_)[reduce_spelling(entry.get_path())].uninspected_entries.push_back(&entry);
-      }
-    }
-    const auto match = other_paths_->find(reduce_spelling(path));
-    if (match == other_paths_->end()) return false;
-    SimilarPaths& similar = match->second;
-    for (const TreeEntry* entry : std::exchange(similar.uninspected_entries, {}))
-      RANKCAST_RETURN_IF_ERROR(inspect_spelling(entry->get_path(), similar.spellings));
-    Spellings own_spellings;
-    RANKCAST_RETURN_IF_ERROR(inspect_spelling(path, own_spellings));
-    // A directory lists one spelling of each entry.
-    return std::ranges::any_of(own_spellings, [&](const auto& own) {
-      const auto other = similar.spellings.find(own.first);
-      return other != similar.spellings.end() && (own.second || other->second);
-    });
-  }
-
-  Result<> inspect_spelling(const std::string& path, Spellings& spellings) {
-    const auto status = inspector_.get_status(path);
-    RANKCAST_RETURN_IF_ERROR(status);
-    if (!*status) return {};
-    return inspector_.has_exact_spelling(path).map([&](bool is_exact) {
-      spellings[{(*status)->size_bytes, (*status)->modification_time_ns}] |= !is_exact;
-    });
-  }
-
   [[nodiscard]] bool is_mount_point(const Removal& removal) const {
     return removal.content.type != EntryType::kLink &&
            file_system_->is_mount_point(plan_->root.path / removal.path);
   }
 
   /// Like describe_entry(), for an entry that the version drops. One read error must not make an intact file
-  /// count as the user's, which no later update removes. A file that the device cannot read is displaced.
+  /// count as the user's, which no later update removes. An unreadable file is displaced.
   Result<std::optional<Removal>> describe_dropped_entry(const std::string& path, const EntryContent& listed) {
     auto removal = describe_entry(path);
     if (!removal || !*removal || (*removal)->content == listed) return removal;
@@ -112,13 +73,15 @@ class ChangePlanner {
     const Result<EntryContent> content = read_entry_content(*file_system_, plan_->root.path / path, **status);
     if (content == listed) return Removal{.path = path, .content = listed};
     if (content) return std::nullopt;
-    if (content.error().file_cause == FileErrorCause::kTransient) return tl::unexpected(content.error());
-    if (content.error().file_cause != FileErrorCause::kDamagedData) return std::nullopt;
+    if (content.error().file_cause != FileErrorCause::kDamagedData &&
+        content.error().file_cause != FileErrorCause::kAccessDenied)
+      return tl::unexpected(content.error());
     (*removal)->reason = RemovalReason::kDisplaced;
     return removal;
   }
 
-  Result<> add_obsolete_paths(const FileTable& installed_files) {
+  Result<> add_obsolete_paths(const VersionRecord& record) {
+    const FileTable& installed_files = record.files;
     for (const TreeEntry& entry : installed_files.get_entries()) {
       const std::string path = entry.get_path();
       if (files_->find_entry(path)) continue;
@@ -127,13 +90,15 @@ class ChangePlanner {
         if (inspector_.get_status(path) == std::nullopt) return make_refusal(path, kMissingTargetReason);
         continue;
       }
-      if (is_path_listed(installed_->others, path)) continue;
+      const auto other_entries = others_.rank_entries(path);
+      RANKCAST_RETURN_IF_ERROR(other_entries);
+      if (!other_entries->empty()) continue;  // See plan_shared_paths().
       auto removal = describe_dropped_entry(path, get_listed_content(installed_files, entry));
       RANKCAST_RETURN_IF_ERROR(removal);
       if (!*removal || is_mount_point(**removal)) continue;
-      const Result<bool> is_shared = is_respelled_by_other_version(path);
-      RANKCAST_RETURN_IF_ERROR(is_shared);
-      if (!*is_shared) plan_->removals.push_back(std::move(**removal));
+      if (record.provenance.may_share_files && entry.type != EntryType::kDirectory)
+        (*removal)->reason = RemovalReason::kDisplaced;
+      plan_->removals.push_back(std::move(**removal));
     }
     return {};
   }
@@ -169,7 +134,7 @@ class ChangePlanner {
 
   Result<> plan_obsolete_paths() {
     for (const auto* records : {&installed_->replaced, &installed_->interrupted}) {
-      for (const VersionRecord& record : *records) RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record.files));
+      for (const VersionRecord& record : *records) RANKCAST_RETURN_IF_ERROR(add_obsolete_paths(record));
     }
     for (const VersionRecord& record : installed_->others) {
       if (!installed_->replaced.empty()) RANKCAST_RETURN_IF_ERROR(add_overriding_paths(record.files));
@@ -215,9 +180,16 @@ class ChangePlanner {
   Result<> plan_entry(size_t index) {
     const TreeEntry& entry = files_->get_entries()[index];
     const LocalEntry& local = local_->get_entry(index);
-    if (!plan_->root.overridden_files.empty() && plan_->root.overridden_files.contains(entry.get_path())) {
-      // Its path stays as it is; see apply_component_overlay().
-      plan_->entries.push_back({local.has_same_content ? EntryAction::kKeep : EntryAction::kInstall});
+    const auto& overridden_files = plan_->root.overridden_files;
+    if (const auto copy =
+            overridden_files.empty() ? overridden_files.end() : overridden_files.find(entry.get_path());
+        copy != overridden_files.end()) {
+      // See plan_shared_paths().
+      const bool is_present = local.has_same_content && copy->second == copy->first;
+      plan_->entries.push_back({.action = local.has_same_content || entry.type == EntryType::kLink
+                                              ? EntryAction::kKeep
+                                              : EntryAction::kInstall,
+                                .verified_times = is_present ? local.get_verified_times() : std::nullopt});
       return {};
     }
     const bool has_wrong_mode = local.type != entry.type && !local.has_fixed_mode;
@@ -292,9 +264,18 @@ class ChangePlanner {
     if (is_directory && entry.type == EntryType::kDirectory) return {};
     if (is_mount_point(removal))
       return make_refusal(removal.path, "it is a mount point, and the release replaces it");
-    if (is_directory) return check_directory_obsolete(removal.path);
+    const auto other_entries = others_.rank_entries(removal.path);
+    RANKCAST_RETURN_IF_ERROR(other_entries);
+    const bool is_of_other_version = find_content(*other_entries, removal.content) != nullptr;
+    if (is_directory) {
+      RANKCAST_RETURN_IF_ERROR(check_directory_obsolete(removal.path));
+      return is_of_other_version && !is_under_own_file(removal.path)
+                 ? make_refusal(removal.path,
+                                "it is a directory of another component, and the release replaces it")
+                 : Result<>();
+    }
     if (entry.type == EntryType::kDirectory && removal.reason == RemovalReason::kDisplaced &&
-        !installed_->format1_links.contains(removal.path) &&
+        !is_of_other_version && !installed_->format1_links.contains(removal.path) &&
         file_system_->get_status(plan_->root.path / removal.path)
             .value_or(std::nullopt)
             .value_or(FileStatus())
@@ -347,9 +328,10 @@ class ChangePlanner {
   CommitPlan* plan_;
   const FileTable* files_;
   PathInspector inspector_;
+  SharedPaths others_;
   size_t obsolete_count_ = 0;
   std::set<EntryContent> obsolete_contents_;
-  std::optional<std::map<std::string, SimilarPaths>> other_paths_;
+
   std::vector<FileTimes>
       respelled_directory_times_;  ///< Of the obsolete ones that are listed in another spelling.
 };

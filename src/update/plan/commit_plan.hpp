@@ -1,7 +1,8 @@
 // Every change that an update makes to a directory. With the index of the new version, it is the commit log.
 #pragma once
 
-#include "update/scan/entry_content.hpp"
+#include "update/scan/content_reader.hpp"
+#include "update/scan/volume_space.hpp"
 #include "update/state/version_records.hpp"
 
 namespace rankcast {
@@ -50,9 +51,10 @@ struct CommitPlan {
   std::optional<TreeIndex> recorded_index;
   bool is_uninstall = false;  ///< The version gets no record.
 
-  // These two are not stored.
+  // The rest is not stored.
   bool has_other_versions = false;  ///< At the time of the plan.
-  uint64_t overlay_bytes = 0;       ///< See count_overlay_bytes().
+  std::vector<CopiedFile> copied_files;
+  ContentCache content_cache;
 
   [[nodiscard]] bool has_changes() const;
 };

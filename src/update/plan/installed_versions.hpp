@@ -1,8 +1,7 @@
 // The records of an output, as the update to one version sees them. Every function blocks.
 #pragma once
 
-#include "update/scan/entry_content.hpp"
-#include "update/state/version_records.hpp"
+#include "update/plan/shared_paths.hpp"
 
 namespace rankcast {
 
@@ -11,13 +10,14 @@ struct InstalledVersions {
   std::vector<VersionRecord> replaced;
   std::vector<VersionRecord> others;
 
-  // The rest is empty unless the output has the update marker.
-
-  /// The interrupted updates of `replaced`, which can have added entries.
+  /// The interrupted updates and the leftovers of the same component, of which the output can have entries.
   std::vector<VersionRecord> interrupted;
-  PathList interrupted_directories;  ///< Of all interrupted versions.
-  PathList format1_links;            ///< See find_format1_links().
+  PathList leftover_directories;  ///< Of such versions of any component.
+  PathList format1_links;         ///< See find_format1_links(). It is empty without the update marker.
 };
+
+/// Releases before 0.5.0 have not recorded which of the names is that of the installed version.
+std::string format_version_names(const Provenance& provenance);
 
 /// Returns whether one of `records` lists `path`.
 bool is_path_listed(std::span<const VersionRecord> records, std::string_view path);
@@ -38,14 +38,16 @@ Result<LocalRoot> find_local_root(FileSystem& file_system, const std::filesystem
 LocalRoot read_local_root(FileSystem& file_system, const std::filesystem::path& output_path,
                           const Provenance& provenance, const TreeIndex& index);
 
-/// Returns the size of the files that the update to `files` copies into and out of the OverriddenFileStore.
-uint64_t count_overlay_bytes(const InstalledVersions& installed, const FileTable& files);
+/// Returns the files of `records` that another one overrides with other content.
+Result<std::vector<ListedEntry>> list_overridden_files(FileSystem& file_system,
+                                                       const std::filesystem::path& output_path,
+                                                       std::span<const VersionRecord> records);
 
 /// Returns the directories of `files` that are mount points.
 std::vector<std::string> list_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
                                            const FileTable& files);
 
-/// Fails if a recorded mount point of a replaced version is now an empty directory of its parent's volume.
+/// Fails if a recorded mount point of any version is now an empty directory of its parent's volume.
 /// Its disk would later bring the old files back.
 Result<> check_recorded_mount_points(FileSystem& file_system, const std::filesystem::path& output_path,
                                      const InstalledVersions& installed);

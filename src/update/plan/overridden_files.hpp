@@ -9,21 +9,6 @@ namespace rankcast {
 
 inline constexpr std::string_view kOverriddenDirectoryName = ".rankcast-overridden";
 
-/// A file of an installed version.
-struct ListedFile {
-  const VersionRecord* record = nullptr;
-  const TreeEntry* entry = nullptr;
-
-  [[nodiscard]] EntryContent get_content() const { return get_listed_content(record->files, *entry); }
-};
-
-/// Returns the file at `path` of the record that overrides the other `records` with a statement.
-std::optional<ListedFile> find_supplied_file(std::span<const VersionRecord> records, std::string_view path);
-
-/// Returns whether one of `records` supplies other content in place of `entry`, which belongs to `files`.
-bool is_file_overridden(const Provenance& provenance, const FileTable& files, const TreeEntry& entry,
-                        std::span<const VersionRecord> records);
-
 /// Every method but the first blocks.
 class OverriddenFileStore {
  public:
@@ -37,10 +22,9 @@ class OverriddenFileStore {
   }
 
   /// Does not read the file.
-  [[nodiscard]] bool has_file(const EntryContent& content) const;
-  [[nodiscard]] bool has_intact_file(const EntryContent& content) const;
+  [[nodiscard]] Result<bool> has_file(const EntryContent& content) const;
 
-  // These two are durable. The caller has checked that `source` has `content`.
+  // These two are durable. The caller of the second has checked that `source` has `content`.
   Result<> copy_file(const std::filesystem::path& source, const EntryContent& content);
   Result<> move_file(const std::filesystem::path& source, const EntryContent& content);
 
@@ -56,8 +40,8 @@ class OverriddenFileStore {
   std::filesystem::path directory_;
 };
 
-/// Writes the first `size_bytes` of `source` to `destination`, and syncs them. It blocks.
+/// Copies `source` to the empty `destination`, and syncs it. Fails unless it has `content`. It blocks.
 Result<> copy_file_data(FileSystem& file_system, const std::filesystem::path& source, File& destination,
-                        uint64_t size_bytes);
+                        const EntryContent& content);
 
 }  // namespace rankcast

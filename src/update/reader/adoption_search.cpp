@@ -18,31 +18,53 @@ void AdoptionSearch::add_bases(const Pack& version) {
 
 void AdoptionSearch::try_next_candidate() {
   if (candidates_.empty()) {
-    handler_({}, nullptr);
+    handler_(versions_);
     return;
   }
   const Waypoint& candidate = *candidates_.front();
   candidates_.pop_front();
-  const auto compare_index = [this](size_t /*request_index*/, ByteSpan bytes) {
-    if (auto index = parse_tree_index(bytes); index && is_installed(index->files))
-      installed_index_ = std::move(*index);
-    return Result<>();
+  const auto parse_index = [this, &candidate](size_t /*request_index*/, ByteSpan bytes) {
+    auto index = parse_tree_index(bytes);
+    return index ? compare_index(candidate.pack.content->name, std::move(*index)) : Result<>();
   };
-  remote_->get_fetcher().fetch_frames(
-      {{&candidate.pack, candidate.index_frame}}, compare_index, [this, &candidate](TimePoint /*now*/) {
-        installed_index_ ? handler_(candidate.pack.content->name, &*installed_index_)
-                         : add_bases(candidate.pack);
-      });
+  remote_->get_fetcher().fetch_frames({{&candidate.pack, candidate.index_frame}}, parse_index,
+                                      [this, &candidate](TimePoint /*now*/) {
+                                        is_complete_ ? handler_(versions_) : add_bases(candidate.pack);
+                                      });
 }
 
-// The scan omits the paths that were dropped long ago. Their bytes are still checked before a deletion.
-bool AdoptionSearch::is_installed(const FileTable& files) const {
-  return std::ranges::all_of(files.get_entries(), [&](const TreeEntry& entry) {
-    const std::optional<size_t> path_index = local_->get_index().find_path(entry.get_path());
-    return !is_file_type(entry.type) || !path_index ||
-           (is_file_type(local_->get_entry(*path_index).type) &&
-            std::ranges::equal(local_->get_piece_hashes(*path_index), files.get_piece_hashes(entry)));
-  });
+Result<> AdoptionSearch::compare_index(const std::string& name, TreeIndex index) {
+  for (const TreeEntry& entry : index.files.get_entries()) {
+    const Result<bool> is_present = is_file_type(entry.type) ? has_file(index.files, entry) : true;
+    RANKCAST_RETURN_IF_ERROR(is_present);
+    if (!*is_present) return {};
+  }
+  const FileTable& retired_files =
+      versions_.emplace_back(AdoptedVersion{name, std::move(index)}).index.retired_files;
+  for (const TreeEntry& entry : retired_files.get_entries()) {
+    const Result<bool> is_present = is_file_type(entry.type) ? has_file(retired_files, entry) : false;
+    RANKCAST_RETURN_IF_ERROR(is_present);
+    if (*is_present) return {};
+  }
+  is_complete_ = true;
+  return {};
+}
+
+Result<bool> AdoptionSearch::has_file(const FileTable& files, const TreeEntry& entry) {
+  const std::string path = entry.get_path();
+  if (const std::optional<size_t> path_index = local_->get_index().find_path(path)) {
+    return is_file_type(local_->get_entry(*path_index).type) &&
+           std::ranges::equal(local_->get_piece_hashes(*path_index), files.get_piece_hashes(entry));
+  }
+  // The scan omits the paths that were dropped long ago.
+  FileSystem& file_system = local_->get_file_system();
+  return PathInspector(file_system, local_->get_root())
+      .is_directory(entry.directory)
+      .and_then([&](bool has_parent) {
+        return has_parent ? has_local_content(file_system, local_->get_root_path() / path,
+                                              get_listed_content(files, entry), content_cache_)
+                          : false;
+      });
 }
 
 }  // namespace rankcast

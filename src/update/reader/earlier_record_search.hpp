@@ -1,6 +1,5 @@
 // Releases before 0.5.0 have recorded no statement, and either no name or also those of other components.
-// Only the file table of such a record is reliable. This finds the tables of published versions that the
-// fetch replaces.
+// Only the file table of such a record is reliable. This finds the published versions with those tables.
 #pragma once
 
 #include "update/reader/remote_tree.hpp"
@@ -10,9 +9,9 @@ namespace rankcast {
 
 class EarlierRecordSearch {
  public:
-  /// It receives the provenance with `earlier_target_tables`, and with the tables of its own component as
-  /// adopted ones.
-  using ResultHandler = std::function<void(const Provenance&)>;
+  /// It receives the fetched version, with its `earlier_target_tables`, and the identified versions for
+  /// save_reconciled_records().
+  using ResultHandler = std::function<void(const Provenance&, const std::vector<Provenance>&)>;
 
   /// `remote` is the version that the fetch installs.
   EarlierRecordSearch(DiskTasks& tasks, RemoteTree& remote, ResultHandler handler)
@@ -26,15 +25,18 @@ class EarlierRecordSearch {
  private:
   struct Candidate {
     ContentReference version;
-    bool is_channel_target = false;  ///< Otherwise it counts only if it states the same component.
+    const VersionRecord* record =
+        nullptr;  ///< That has the name. It is null for an earlier target of the channel.
   };
 
-  void adopt_table(const FileTable& files);
-  void adopt_cached_predecessors(FileSystem& file_system, const std::filesystem::path& output_path);
-  void add_recorded_names(std::span<const VersionRecord> records);
+  Result<> list_candidates(FileSystem& file_system, const std::filesystem::path& output_path,
+                           const std::vector<std::filesystem::path>& channel_directories);
+  void identify_table(const std::string& name, const ComponentStatement& statement, const FileTable& files);
+  Result<> identify_cached_predecessors(FileSystem& file_system, const std::filesystem::path& output_path);
   [[nodiscard]] bool is_replaced(const VersionRecord& record) const {
     return replaces_version(provenance_, record.provenance);
   }
+  [[nodiscard]] bool is_needed(const Candidate& candidate) const;
   void look_up_next_candidate();
   void fetch_file_table(const std::shared_ptr<const Manifest>& content, bool is_channel_target);
 
@@ -43,9 +45,13 @@ class EarlierRecordSearch {
   ResultHandler handler_;
   Provenance provenance_;
   std::vector<VersionRecord> records_;
+  std::set<const VersionRecord*>
+      sharing_records_;  ///< Those whose rank decides a path of the fetched version.
+  std::vector<Provenance> identified_versions_;
   std::vector<Candidate> candidates_;  ///< The next one is last.
   Pack pack_;
   Pack raw_pack_;
+  std::optional<ComponentStatement> statement_;  ///< Of `pack_`.
   std::vector<FrameRequest> index_requests_;
 };
 

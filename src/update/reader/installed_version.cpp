@@ -1,5 +1,7 @@
 #include "update/reader/installed_version.hpp"
 
+#include "update/state/version_records.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -14,6 +16,20 @@ struct IdentitySearch {
   uint64_t offset = 0;
   Bytes block;
 };
+
+std::optional<VersionIdentity> find_recorded_identity(FileSystem& file_system,
+                                                      const std::filesystem::path& output_path,
+                                                      const std::optional<ComponentStatement>& statement) {
+  if (!statement) return std::nullopt;
+  const auto records = read_version_records(file_system, output_path);
+  if (!records) return std::nullopt;
+  for (const VersionRecord& record : *records) {
+    const Provenance& version = record.provenance;
+    if (version.index_digest && version.statement && version.statement->has_same_component(*statement))
+      return VersionIdentity{*version.index_digest, shorten_digest(*version.index_digest)};
+  }
+  return std::nullopt;
+}
 
 void continue_identity_search(DiskTasks& tasks, const std::shared_ptr<IdentitySearch>& search) {
   if (!search->file) {
@@ -46,10 +62,12 @@ void identify_installed_version(DiskTasks& tasks, const RemoteTree& target, File
         file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
     if (status.is_regular_file)
       search->file = file_system.open_file(output_path, OpenMode::kRead).value_or(nullptr);
-    const Bytes index = status.is_directory
-                            ? read_cached_index(file_system, output_path,
-                                                std::bind_front(&RemoteTree::rate_installed_index, &target))
-                            : Bytes();
+    if (!status.is_directory) return Result<>();
+    // A copied output has no cached index, and a restored one has that of a later version.
+    search->identity = find_recorded_identity(file_system, output_path, target.get_footer().statement);
+    if (search->identity) return Result<>();
+    const Bytes index = read_cached_index(file_system, output_path,
+                                          std::bind_front(&RemoteTree::rate_installed_index, &target));
     if (!index.empty()) search->identity = identify_directory_version(index);
     return Result<>();
   };

@@ -242,6 +242,7 @@ void LocalTree::detect_fixed_modes() {
 
 std::vector<VolumeSpace> LocalTree::compute_changed_space() const {
   SpaceCounter counter(*file_system_);
+  counter.add_copied_files(root_.path, copied_files_);
   for (const TreeEntry& entry : index_->files.get_entries()) {
     if (!entries_[index_->files.get_entry_index(entry)].has_same_content)
       counter.add_entry(index_->file_hash ? root_.path.parent_path() : root_.path / entry.directory, entry);

@@ -78,6 +78,9 @@ class LocalTree {
   /// blocks, and creates a temporary file on each volume with such a difference.
   void detect_fixed_modes();
 
+  /// Makes compute_changed_space() count the files that the commit writes in addition.
+  void set_copied_files(std::vector<CopiedFile> files) { copied_files_ = std::move(files); }
+
   /// Returns the disk space for a new copy of each entry that differs, for each volume. It blocks.
   [[nodiscard]] std::vector<VolumeSpace> compute_changed_space() const;
 
@@ -132,6 +135,7 @@ class LocalTree {
   const TreeIndex* index_;
   std::vector<LocalEntry> entries_;
   std::vector<ShortHash> piece_hashes_;
+  std::vector<CopiedFile> copied_files_;
   FileStamps stamps_;
   StampUse stamp_use_ = StampUse::kRecentOnly;
   std::atomic<bool> has_wrong_assumption_ = false;

@@ -50,6 +50,14 @@ void SpaceCounter::add_entry(const std::filesystem::path& directory, const TreeE
   volume.space.required_bytes += volume.round_size(is_file_type(entry.type) ? entry.range.size_bytes : 1);
 }
 
+void SpaceCounter::add_copied_files(const std::filesystem::path& root, std::span<const CopiedFile> files) {
+  for (const CopiedFile& file : files) {
+    Volume& volume = get_volume(root / file.directory);
+    if (!file.moved_from || &get_volume(root / *file.moved_from) != &volume)
+      volume.space.required_bytes += volume.round_size(file.size_bytes);
+  }
+}
+
 // The log and its copy still exist when the record is written.
 void SpaceCounter::add_commit_state(const std::filesystem::path& directory, const TreeIndex& index) {
   uint64_t index_bytes = 0;

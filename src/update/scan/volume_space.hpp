@@ -14,6 +14,13 @@ struct VolumeSpace {
   uint64_t required_bytes = 0;
 };
 
+/// A file that the commit of a component writes into or out of the OverriddenFileStore.
+struct CopiedFile {
+  std::string directory;  ///< On its volume, and relative to the root.
+  uint64_t size_bytes = 0;
+  std::optional<std::string> moved_from;  ///< It needs no space if this directory is on the same volume.
+};
+
 uint64_t sum_required_bytes(std::span<const VolumeSpace> volumes);
 
 /// Fails unless each volume has its required bytes.
@@ -25,6 +32,7 @@ class SpaceCounter {
   explicit SpaceCounter(FileSystem& file_system) : file_system_(&file_system) {}
 
   void add_entry(const std::filesystem::path& directory, const TreeEntry& entry);
+  void add_copied_files(const std::filesystem::path& root, std::span<const CopiedFile> files);
 
   /// Adds the log and the records that an update of the directory with `index` writes. It follows
   /// add_entry().

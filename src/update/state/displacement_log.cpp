@@ -56,4 +56,20 @@ std::vector<std::string> take_displaced_paths(FileSystem& file_system,
   return reported_paths;
 }
 
+Result<std::vector<std::filesystem::path>> list_displaced_copies(FileSystem& file_system,
+                                                                 const std::filesystem::path& output_path,
+                                                                 const std::string& path) {
+  const auto state_path = StateDirectory::find_checked_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state_path);
+  std::vector<std::filesystem::path> paths;
+  while (true) {
+    std::filesystem::path copy_path =
+        *state_path / "displaced" / fmt::format("{}.{}", path, paths.size() + 1);
+    const auto status = file_system.get_link_status(copy_path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    if (!*status) return paths;
+    paths.push_back(std::move(copy_path));
+  }
+}
+
 }  // namespace rankcast

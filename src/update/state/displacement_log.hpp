@@ -21,4 +21,10 @@ std::vector<std::string> take_displaced_paths(FileSystem& file_system,
                                               const std::filesystem::path& output_path,
                                               std::vector<std::string> reported_paths);
 
+/// Returns the entries that have been displaced from `path` into the state directory. This one reports
+/// errors.
+Result<std::vector<std::filesystem::path>> list_displaced_copies(FileSystem& file_system,
+                                                                 const std::filesystem::path& output_path,
+                                                                 const std::string& path);
+
 }  // namespace rankcast

@@ -29,7 +29,7 @@ struct LocalRoot {
   /// The installed directories that the user has replaced with links. Only these links are followed.
   PathList relocated_directories;
 
-  /// For each file of the version that another component overrides, the path of its best local copy.
+  /// For each entry of the version that another component overrides, the path of its best local copy.
   std::map<std::string, std::string, std::less<>> overridden_files;
 
   [[nodiscard]] std::string get_local_path(const TreeEntry& entry) const {
@@ -54,11 +54,22 @@ class PathInspector {
   /// spelling on a file system that ignores case.
   Result<bool> has_exact_spelling(std::string_view path);
 
+  /// Returns `path` as its directories spell it. From the first missing component, it stays as it is.
+  Result<std::string> find_stored_path(std::string_view path);
+
  private:
+  /// The result of reduce_spelling() for a name, and the size and modification time of its entry.
+  using NameKey = std::tuple<std::string, uint64_t, int64_t>;
+
+  const Result<std::vector<std::string>>& list_names(std::string_view directory);
+  Result<std::string> find_stored_name(const std::string& directory, const std::string& name);
+
   FileSystem* file_system_;
   const LocalRoot* root_;
   std::string checked_directory_;  ///< Its ancestors are checked too.
   std::map<std::string, Result<std::vector<std::string>>, std::less<>> listings_;
+  std::map<std::string, std::map<NameKey, std::string>> names_by_directory_;
+  std::map<std::string, std::string, std::less<>> stored_directories_;
 };
 
 }  // namespace rankcast

@@ -12,6 +12,10 @@ constexpr char kAnnotationMarker = '=';
 /// Starts the string with the fields other than the names.
 constexpr std::string_view kFieldsPrefix = "=@";
 
+/// Replaces that prefix if the names are those of an earlier release. Release 0.5.0 ignores such a string.
+constexpr std::string_view kIdentifiedFieldsPrefix = "=i";
+static_assert(kIdentifiedFieldsPrefix.size() == kFieldsPrefix.size());
+
 bool is_published_name(std::string_view name) { return name.starts_with('/'); }
 
 bool has_requested_name(const Provenance& installed, const Provenance& version) {
@@ -46,10 +50,10 @@ bool depends_on_earlier_targets(const Provenance& version, const Provenance& ins
 }
 
 bool replaces_version(const Provenance& version, const Provenance& installed) {
-  // Its commit log has the names of each record that it has planned to replace.
-  if (version.is_from_earlier_release) return std::ranges::includes(version.names, installed.names);
   if (version.statement && installed.statement)
     return version.statement->has_same_component(*installed.statement);
+  // Its commit log has the names of each record that it has planned to replace.
+  if (version.is_from_earlier_release) return std::ranges::includes(version.names, installed.names);
   if (adopts_version(version, installed) || adopts_version(installed, version)) return true;
   if (!installed.is_from_earlier_release) return has_requested_name(installed, version);
   return depends_on_earlier_targets(version, installed) &&
@@ -72,7 +76,7 @@ bool supersedes_pending_version(const Provenance& version, const Provenance& pen
 
 void write_provenance(BlockWriter& blocks, const Provenance& provenance) {
   std::set<std::string> strings = provenance.names;
-  if (!provenance.is_from_earlier_release) {
+  if (!provenance.is_from_earlier_release || provenance.statement) {
     Bytes fields;
     ByteWriter writer(fields);
     writer.write_string(provenance.version_name);
@@ -82,7 +86,11 @@ void write_provenance(BlockWriter& blocks, const Provenance& provenance) {
     write_short_hashes(writer, provenance.earlier_target_tables);
     write_list(writer, provenance.mount_points,
                [](ByteWriter& output, const std::string& path) { output.write_string(path); });
-    strings.insert(std::string(kFieldsPrefix).append(as_string_view(fields)));
+    write_optional(writer, provenance.index_digest,
+                   [](ByteWriter& output, const Digest& digest) { output.write_bytes(digest); });
+    writer.write_varint(provenance.may_share_files ? 1 : 0);
+    strings.insert(std::string(provenance.is_from_earlier_release ? kIdentifiedFieldsPrefix : kFieldsPrefix)
+                       .append(as_string_view(fields)));
   }
   write_string_list(blocks, strings);
 }
@@ -93,14 +101,21 @@ Provenance read_provenance(ByteReader& reader) {
   for (std::string& text : read_string_list<std::vector<std::string>>(reader)) {
     if (!text.starts_with(kAnnotationMarker)) {
       names.insert(std::move(text));
-    } else if (text.starts_with(kFieldsPrefix)) {
+    } else if (text.starts_with(kFieldsPrefix) || text.starts_with(kIdentifiedFieldsPrefix)) {
       ByteReader fields(as_byte_span(text).subspan(kFieldsPrefix.size()));
       Provenance parsed{.version_name = fields.read_string(),
                         .requested_name = fields.read_string(),
                         .statement = read_optional(fields, read_component_statement),
                         .table_hash = fields.read_array<kShortHashBytes>(),
                         .earlier_target_tables = read_short_hashes(fields, text.size()),
-                        .mount_points = read_string_list<std::vector<std::string>>(fields)};
+                        .mount_points = read_string_list<std::vector<std::string>>(fields),
+                        .is_from_earlier_release = text.starts_with(kIdentifiedFieldsPrefix)};
+      // The fields of release 0.5.0 end here.
+      if (fields.get_remaining_size() > 0) {
+        parsed.index_digest =
+            read_optional(fields, [](ByteReader& input) { return input.read_array<kDigestBytes>(); });
+        parsed.may_share_files = fields.read_varint(1) == 1;
+      }
       if (fields.is_valid() && std::ranges::all_of(parsed.mount_points, is_valid_entry_path))
         provenance = std::move(parsed);
     }

@@ -25,7 +25,15 @@ struct Provenance {
   /// The directories of the version that were mount points at its installation.
   std::vector<std::string> mount_points;
 
+  /// VersionIdentity::digest. Only the records of releases from 0.6.0 have it.
+  std::optional<Digest> index_digest;
+
+  /// The version was recognized by its hashes among other files, so a component without a record can list its
+  /// paths too.
+  bool may_share_files = false;
+
   /// Releases before 0.5.0 have stored only `names`, which can include those of other components.
+  /// EarlierRecordSearch can have added `version_name` and `statement`.
   bool is_from_earlier_release = false;
 
   /// Returns a name for messages, or an empty string if none is known.
