@@ -91,6 +91,7 @@ void DirectoryClient::start_request(DirectoryRequest request) {
   request_ = std::move(request);
   if (!list_root_keys().empty()) request_.denial_nonce = nonce_random_.generate_integer() | kProofQueryFlag;
   paths_.clear();
+  last_reply_code_ = ErrorCode::kUnavailable;
   idle_end_time_ = TimePoint::min();
   is_running_ = true;
   is_waiting_for_answers_ = false;
@@ -205,6 +206,7 @@ void DirectoryClient::handle_reply(TimePoint now, Path& path, std::optional<Dire
     path.reply = std::move(reply).value_or(DirectoryReply{});
   }
   path.has_final_reply |= is_final;
+  last_reply_code_ = path.result ? ErrorCode::kUnavailable : path.result.error().code;
   const bool is_denial = !path.result && path.result.error().code == ErrorCode::kNotFound;
   path.denial_deadline =
       is_denial ? std::min(path.denial_deadline, now + kDenialConfirmationTime) : kNoDeadline;
@@ -364,7 +366,7 @@ bool DirectoryClient::is_path_current(FaceId face_id) const {
 
 ErrorCode DirectoryClient::get_timeout_error_code() const {
   const Path* path = find_most_specific_failure();
-  return path == nullptr ? ErrorCode::kUnavailable : path->result.error().code;
+  return path == nullptr ? last_reply_code_ : std::max(last_reply_code_, path->result.error().code);
 }
 
 /// The order of preference is kNotEntitled, kUntrusted, kNotFound and kUnavailable.

@@ -159,6 +159,7 @@ class DirectoryClient : public FaceListener {
   SecureRandom nonce_random_;
   DirectoryRequest request_;
   std::map<FaceId, Path> paths_;
+  ErrorCode last_reply_code_ = ErrorCode::kUnavailable;  ///< It outlasts the session of that reply.
   bool is_running_ = false;
   TimePoint idle_end_time_ = TimePoint::min();
   uint64_t face_change_count_ = 0;             ///< FaceTable::get_change_count() at the last poll().

@@ -47,11 +47,12 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   saved_sequence_number_ = 0;
   state_result_ = {};
   holders_.clear();
+  is_accepted_.clear();
   outranking_record_.reset();
   awaited_content_id_.reset();
   newest_manifest_ = delivered_manifest_ = nullptr;
   error_time_ = kNoDeadline;
-  is_record_confirmed_ = was_waiting_ = has_mirror_records_ = false;
+  is_record_confirmed_ = was_waiting_ = false;
   mirror_support_ = MirrorSupport::kNone;
   load_channel_records();
 }
@@ -87,6 +88,7 @@ Result<> Resolver::accept_rows(const DirectoryReply& reply) {
       reference = pointer->target;  // The target's rows follow.
     } else if (manifest != nullptr && matches_reference(*manifest, reference)) {
       has_accepted_row = true;
+      is_accepted_[manifest->content_id] = reply.status == DirectoryStatus::kOk;
       if (reply.freshness == Freshness::kConfirmed || !holders_.contains(manifest->content_id))
         holders_[manifest->content_id] = holders;
     } else if (reply.status == DirectoryStatus::kNotFound) {
@@ -99,7 +101,6 @@ Result<> Resolver::accept_rows(const DirectoryReply& reply) {
 }
 
 Result<> Resolver::accept_mirror_records(std::span<const NameRecord> records) {
-  has_mirror_records_ = true;
   ContentReference reference = get_request().reference;
   Result<> result;
   for (const NameRecord& record : records) {
@@ -285,7 +286,7 @@ void Resolver::update_outranking_record() {
 bool Resolver::is_contradicted(const Manifest& manifest) const {
   if (mirror_support_ != MirrorSupport::kNone) return false;
   bool has_contradiction =
-      (has_mirror_records_ || options_.saves_any_record) && !holders_.contains(manifest.content_id);
+      !is_accepted_.contains(manifest.content_id) || !is_accepted_.at(manifest.content_id);
   for (const auto& [face_id, path] : get_paths()) {
     if (!path.reply) continue;
     if (path.result && shows_content(*path.reply, manifest)) return false;

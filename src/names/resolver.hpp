@@ -69,8 +69,8 @@ class Resolver final : public DirectoryClient {
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
   [[nodiscard]] bool is_blocked_by_embargo() const;
 
-  /// Returns whether a path has denied or replaced `manifest`, or only an expired mirror has shown it, and no
-  /// other path or mirror still shows its content.
+  /// Returns whether no path or mirror shows the content of `manifest` now, and either a path denies or
+  /// replaces it, or the last reply with it has not accepted it.
   [[nodiscard]] bool is_contradicted(const Manifest& manifest) const;
 
   void update_outranking_record();
@@ -86,6 +86,7 @@ class Resolver final : public DirectoryClient {
   ResolveOptions options_;
   ResolutionRecords records_;
   std::map<ContentId, std::vector<HolderInfo>> holders_;
+  std::map<ContentId, bool> is_accepted_;            ///< By the last reply with that content.
   std::shared_ptr<const Manifest> newest_manifest_;  ///< The one in `records_` that matches the reference.
   std::shared_ptr<const Manifest> delivered_manifest_;
   std::optional<ContentId> awaited_content_id_;
@@ -98,7 +99,6 @@ class Resolver final : public DirectoryClient {
   bool has_restarted_request_ = false;
   bool is_record_confirmed_ = false;
   MirrorSupport mirror_support_ = MirrorSupport::kNone;
-  bool has_mirror_records_ = false;
   bool has_mirror_change_ = false;  ///< Since the last report_result().
 };
 

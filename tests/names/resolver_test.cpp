@@ -298,6 +298,19 @@ TEST_F(ResolverTest, KeyThatTheRouterDoesNotTrustIsReportedAsUntrusted) {
   EXPECT_EQ(resolve_name("/game/other").error().code, ErrorCode::kUntrusted);
 }
 
+TEST_F(ResolverTest, RefusalOutlastsTheSessionThatHasBroughtIt) {
+  const FaceId face_id = open_path(mock_host);
+  open_path(add_host());
+  mock.reply = {.status = DirectoryStatus::kUntrusted, .rows = {{*publication}}};
+  schedule_action(get_time() + 5s, [&] {
+    client.faces.close_face(face_id);
+    wake_node(client_host);
+  });
+  const auto result = resolve_name("/game/patch");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUntrusted);
+}
+
 TEST_F(ResolverTest, RefusedManifestDoesNotDefeatACleanPathThatIsPaused) {
   open_path(mock_host, 2ms);
   open_path(edge);
