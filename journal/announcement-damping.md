@@ -9,7 +9,8 @@ Announcements are flooded through all nodes, and each costs 1.2 kB per link and 
 | Option | Result |
 |---|---|
 | **A neighbor is lost after 3 s of silence, and a router replaces its validator after 2 s** | Stalls of 1.5 s of all three tiers: 173 to 579 kB on an origin's link before, and none now (simulated) |
-| **The interval between claims doubles up to 30 s** | Bounds longer stalls: 480 routers that all flap cause about 20 kB/s per link (computed) |
+| The interval between claims doubles up to 30 s, until an announcement lasts for a minute | Built first. An independent model tester saw routers unannounced for over 12 s after several of an operator's steps within a minute |
+| **One announcement per 30 s, after a burst of 8** | Bounds longer stalls: 480 routers that all flap cause about 20 kB/s per link (computed) |
 | A short message that revives a withdrawn announcement | Not built. Nodes of 0.5.0 would keep the router withdrawn for up to 30 minutes |
 
 ## Who withdraws the routers of a lost validator
@@ -28,7 +29,7 @@ The test showed four more ways to a wrong log:
 - A withdrawal was forgotten after 300 s, and a router that returned later flooded the old announcement again. It now stays until the announcement expires or the log is full, and answers such a copy.
 - An outgoing face keeps its ID across sessions, so a router never sent a restarted parent what it had received from the previous run.
 
-**Cost.** A crashed router gets referrals for 3.5 s instead of 0.5 s. A router that has flapped can stay unannounced for 30 s after it recovers. A reconnecting child sends its parent the whole log.
+**Cost.** A crashed router gets referrals for 3.5 s instead of 0.5 s. A router that has flapped more than 8 times can stay unannounced for 30 s after it recovers. A reconnecting child sends its parent the whole log.
 Nodes of 0.5.0 drop the validator's ID, so a failed site is withdrawn only if the nodes between it and the core are upgraded.
 
 **Open.** If a router, its validator and all upstream neighbors of that fail within 3 s, and the router does not return, its announcement stays until it expires. Nobody who runs has had a session with it or its validator.

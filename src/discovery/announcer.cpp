@@ -7,12 +7,14 @@
 namespace rankcast {
 namespace {
 
-// The interval between two claims doubles until an announcement is stable. That bounds the flood of a router
-// that keeps stalling.
+// The interval between two claims grows by the first value with each that is not confirmed.
 constexpr Duration kMinClaimInterval = 1s;
 constexpr Duration kMaxClaimInterval = 30s;
-constexpr Duration kStableAnnouncementTime = 60s;
 constexpr int kClaimCountBeforeWarning = 3;
+
+/// A router that keeps stalling floods one announcement per kMaxClaimInterval. The burst covers an operator's
+/// drains, reloads and restarts.
+constexpr int kAnnouncementBurstCount = 8;
 
 /// The time in which a new run copies the announcements of its neighbors.
 constexpr Duration kOtherRunCheckDelay = 10s;
@@ -75,16 +77,19 @@ void Announcer::update_announcement(TimePoint now, std::span<const FaceId> neigh
   // The validator withdraws the announcement after a crash of this router, so a lost validator is replaced.
   if (is_announced() && log_->find_entry(announcer_id_)->announcement->get_claim() == claim_) {
     unconfirmed_claim_count_ = 0;
-    if (now >= claim_time_ + kStableAnnouncementTime) recent_claim_count_ = 0;
     if (validator_face_id_ && std::ranges::count(neighbors, *validator_face_id_) > 0)
       validator_response_time_ = now;
     if (now < claim_time_ + (kAnnouncementLifetime / 2) && validator_face_id_ &&
         now < validator_response_time_ + kValidatorTimeout)
       return;
   }
-  if (now < claim_time_ +
-                std::min(apply_doublings(kMinClaimInterval, recent_claim_count_ - 1, 5), kMaxClaimInterval))
-    return;
+  const Duration interval =
+      std::clamp(unconfirmed_claim_count_ * kMinClaimInterval, kMinClaimInterval, kMaxClaimInterval);
+  if (now < std::max(claim_time_ + interval, next_announcement_time_)) return;
+  if (unconfirmed_claim_count_ == 0)
+    next_announcement_time_ =
+        kMaxClaimInterval +
+        std::max(next_announcement_time_, now - ((kAnnouncementBurstCount - 1) * kMaxClaimInterval));
   send_claim(now, neighbors[claim_.sequence_number % neighbors.size()]);
 }
 
@@ -112,7 +117,6 @@ void Announcer::send_claim(TimePoint now, FaceId face_id) {
                 claim_.address.to_string());
   }
   if (++claim_.sequence_number == 1) other_run_check_time_ = now + kOtherRunCheckDelay;
-  ++recent_claim_count_;
   sign_claim(claim_, *faces_->get_options().identity);
   announcer_id_ = claim_.get_announcer_id();
   validator_face_id_ = face_id;

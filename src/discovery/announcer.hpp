@@ -40,7 +40,7 @@ class Announcer {
   std::optional<FaceId> validator_face_id_;
   TimePoint validator_response_time_;
   TimePoint other_run_check_time_ = kNoDeadline;
-  int recent_claim_count_ = 0;  ///< Since an announcement has last outlasted kStableAnnouncementTime.
+  TimePoint next_announcement_time_ = TimePoint::min();  ///< The earliest that the rate limit allows.
   int unconfirmed_claim_count_ = 0;
   int remaining_proof_count_ = 0;
   TimePoint claim_time_ = TimePoint::min();

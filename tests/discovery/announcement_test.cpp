@@ -130,7 +130,7 @@ TEST_P(AnnouncementTest, ShortStallsOfAnyTierSendNoAnnouncement) {
   EXPECT_EQ(count_announced_routers(), kEdgeCount);
 }
 
-TEST_P(AnnouncementTest, RouterWithLongStallsAnnouncesItselfEverMoreRarely) {
+TEST_P(AnnouncementTest, RouterWithLongStallsAnnouncesItselfTwicePerMinute) {
   pause_hosts_repeatedly({edges_.data(), 1}, 4s, 1s, 12);
   int announcement_count = 0;
   for (int index = 0; index < 12; ++index) {
@@ -142,6 +142,14 @@ TEST_P(AnnouncementTest, RouterWithLongStallsAnnouncesItselfEverMoreRarely) {
   EXPECT_LE(announcement_count, 2);
   network_.run_for(31s);
   EXPECT_EQ(count_announced_routers(), kEdgeCount);
+}
+
+TEST_P(AnnouncementTest, RoutersReturnPromptlyAfterEachOfSeveralRestartsOfTheirParent) {
+  for (int index = 0; index < 6; ++index) {
+    restart_host(regionals_[0]);
+    network_.run_for(5s);
+    EXPECT_EQ(count_announced_routers(), kEdgeCount) << index;
+  }
 }
 
 TEST_P(AnnouncementTest, OutageOfOneRouterLeavesItsSiblingsAnnounced) {

@@ -6,6 +6,6 @@ Found by an independent model tester.
 
 **Cause.** Half a second of silence withdrew a router, and all that it had validated. Each confirmed claim reset the router's backoff, so it could announce itself once per second.
 
-**Fix.** [A timeout for the loss, and a backoff that only a stable announcement resets](../../announcement-damping.md). The case now has 1.0 kB/s (real processes, one run).
+**Fix.** [A timeout for the loss, and a rate limit for announcements](../../announcement-damping.md). The case now has 1.0 kB/s (real processes, one run).
 
-**Tests.** `AnnouncementTest.ShortStallsOfAnyTierSendNoAnnouncement`, `RouterWithLongStallsAnnouncesItselfEverMoreRarely`, and `stalled_routers_flood_origin_links`.
+**Tests.** `AnnouncementTest.ShortStallsOfAnyTierSendNoAnnouncement`, `RouterWithLongStallsAnnouncesItselfTwicePerMinute`, and `stalled_routers_flood_origin_links`.
