@@ -112,9 +112,9 @@ std::string describe_failure(CURL* handle, CURLcode code, std::string_view error
     return describe_tunnel_refusal(*settings.proxy, "for the mirror", static_cast<int>(status));
   // libcurl quotes a proxy URL that it cannot use, with its password.
   if (error_text.starts_with("Unsupported proxy")) return "the proxy URL of the environment is unsupported";
-  // After an unencoded delimiter, it takes a part of the password for the host.
-  if (code == CURLE_COULDNT_RESOLVE_PROXY && !settings.proxy)
-    return "the proxy of the environment has no address";
+  if (!settings.ambiguous_variable_name.empty())
+    return fmt::format("{}; percent-encode the user name and password in the variable {}",
+                       curl.easy_strerror(code), settings.ambiguous_variable_name);
   return error_text.empty() ? curl.easy_strerror(code) : std::string(error_text);
 }
 

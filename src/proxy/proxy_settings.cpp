@@ -28,6 +28,21 @@ std::pair<std::string, std::string> read_first_variable(std::initializer_list<co
   return {};
 }
 
+/// Returns the name of a proxy variable whose credentials have an unencoded delimiter, or an empty string.
+std::string find_ambiguous_variable() {
+  for (const char* name : {"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"}) {
+    const std::string url = read_first_variable({name}).second;
+    const size_t scheme_end = url.find("://");
+    const size_t credentials_end = url.rfind('@');
+    if (credentials_end != std::string::npos &&
+        url.find_first_of(
+            "/?#@", scheme_end != std::string::npos && scheme_end == url.find(':') ? scheme_end + 3 : 0) <
+            credentials_end)
+      return name;
+  }
+  return {};
+}
+
 std::optional<std::string> get_url_part(CURLU* handle, CURLUPart part, unsigned flags = 0) {
   const CurlLibrary& curl = get_curl_library();
   char* text = nullptr;
@@ -125,6 +140,7 @@ Result<ProxySettings> load_proxy_settings(std::string_view option) {
     settings.is_from_option = true;
     return settings;
   }
+  settings.ambiguous_variable_name = find_ambiguous_variable();
   const auto [name, url] = read_first_variable({"https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"});
   if (url.empty()) return settings;
   settings.no_proxy_list += fmt::format(",{}", kLoopbackHosts);

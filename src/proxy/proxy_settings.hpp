@@ -31,6 +31,9 @@ struct ProxySettings {
   std::string error_message;       ///< Why an environment variable is ignored.
   bool is_from_option = false;
 
+  /// Set if libcurl can take a part of the password in that variable for a host or port, and quote it.
+  std::string ambiguous_variable_name;
+
   /// `host` is a DNS name or an IP address without brackets.
   [[nodiscard]] bool is_used_for(std::string_view host) const {
     return proxy && !is_host_in_no_proxy_list(no_proxy_list, host);
