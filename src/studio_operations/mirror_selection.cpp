@@ -4,6 +4,8 @@
 #include <set>
 
 #include "entitlement/token.hpp"
+#include "runtime/platform.hpp"
+#include "studio_operations/version_graph.hpp"
 
 namespace rankcast {
 namespace {
@@ -15,7 +17,9 @@ class VersionSelector {
   void add_version(const PublicationInfo& publication) {
     const Manifest& manifest = publication.manifest;
     // See "Rollback deltas" in docs/tree-format.md.
-    if (manifest.is_embargoed()) embargoed_timestamps_.insert({manifest.timestamp, manifest.timestamp + 2});
+    if (manifest.is_embargoed())
+      embargoed_timestamps_.insert({manifest.timestamp, get_shared_timestamp(manifest.timestamp)});
+    references_.insert(get_reference(manifest));
     if (!is_exported(publication) || (manifest.is_embargoed() && !options_->copies_embargoed_content)) return;
     // A migrated name can have several contents, and resolves to the first.
     const auto [entry, is_new] = versions_.try_emplace(manifest.name);
@@ -33,7 +37,15 @@ class VersionSelector {
     add_name(version, publication);
   }
 
-  /// Call it after all versions are added. So is add_channel().
+  /// Call it after all versions are added. An unpublish removes the bases record of a version that was never
+  /// released only after its deltas.
+  void add_bases_record(const Manifest& record) {
+    const Result<ContentReference> owner = parse_alias_owner(record.name);
+    if (owner && !references_.contains(*owner))
+      withdrawn_timestamps_.insert({record.timestamp, get_shared_timestamp(record.timestamp)});
+  }
+
+  /// Call it after all bases records are added. So is add_channel().
   void add_internal_name(const PublicationInfo& publication) {
     const Manifest& manifest = publication.manifest;
     MirroredVersion* version = find_version(parse_alias_owner(manifest.name).value_or(ContentReference{}));
@@ -41,6 +53,13 @@ class VersionSelector {
     // A rollback delta would show that its base has a successor under embargo.
     if (!manifest.is_alias() && embargoed_timestamps_.contains(manifest.timestamp) &&
         !options_->copies_embargoed_content)
+      return;
+    // Only a delta that the mirror has already is known to lead from a version that was released.
+    if (!manifest.is_alias() && withdrawn_timestamps_.contains(manifest.timestamp) &&
+        !get_platform()
+             .get_file_system()
+             .get_status(options_->directory / locate_record(manifest.name).get_path())
+             .value_or(std::nullopt))
       return;
     version->contents.push_back(manifest);
     if (!manifest.is_alias() && !embargoed_timestamps_.contains(manifest.timestamp))
@@ -88,15 +107,20 @@ class VersionSelector {
     // An origin lists an internal name before the end of its vote.
     if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
       return;
-    MirrorRecordFile file{record.get_name()};
-    if (const PrivateKey* key = find_issuer_key(file.name))
-      file.name_key = IssuerKey(*key).derive_name_key(file.name);
-    version.names.push_back({file, record, content_index});
+    version.names.push_back({locate_record(record.get_name()), record, content_index});
+  }
+
+  [[nodiscard]] MirrorRecordFile locate_record(const std::string& name) const {
+    MirrorRecordFile file{name};
+    if (const PrivateKey* key = find_issuer_key(name)) file.name_key = IssuerKey(*key).derive_name_key(name);
+    return file;
   }
 
   const MirrorSyncOptions* options_;
   std::map<std::string, MirroredVersion> versions_;
+  std::set<ContentReference> references_;  ///< Of all listed versions.
   std::set<uint64_t> embargoed_timestamps_;
+  std::set<uint64_t> withdrawn_timestamps_;  ///< Of the deltas from versions whose unpublish is unfinished.
 };
 
 }  // namespace
@@ -107,6 +131,10 @@ std::vector<MirroredVersion> select_mirrored_versions(std::span<const Publicatio
   for (const PublicationInfo& publication : publications) {
     if (!publication.channel && !is_internal_name(publication.manifest.name))
       selector.add_version(publication);
+  }
+  for (const PublicationInfo& publication : publications) {
+    if (!publication.channel && is_bases_record(publication.manifest.name))
+      selector.add_bases_record(publication.manifest);
   }
   for (const PublicationInfo& publication : publications) {
     if (!publication.channel && is_internal_name(publication.manifest.name))

@@ -35,10 +35,10 @@ bool is_version_manifest(const Manifest& manifest) {
   return !parse_alias_owner(manifest.name) || (is_index && !manifest.is_alias());
 }
 
-/// Removes the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
+/// Returns the aliases and rollback deltas of `unpublished_name`, and those with which an interrupted command
 /// keeps withdrawn data. The aliases of a running publish stay while published versions keep their data.
-void collect_aliases(const PublisherContext& context, const std::string& unpublished_name,
-                     std::vector<Manifest> manifests) {
+std::vector<Manifest> list_unused_aliases(const std::string& unpublished_name,
+                                          std::vector<Manifest> manifests) {
   std::set<ContentReference> versions;
   for (const Manifest& manifest : manifests) {
     if (is_version_manifest(manifest)) versions.insert(get_reference(manifest));
@@ -57,7 +57,17 @@ void collect_aliases(const PublisherContext& context, const std::string& unpubli
     return manifest.is_alias() && parse_alias_owner(manifest.name)->name != unpublished_name &&
            used != used_generations.end() && used->second.contains_set(manifest.get_generations());
   });
-  remove_unused_aliases(context, manifests);
+  return manifests;
+}
+
+/// Finishes the interrupted cancellation of the version that has had `bases_record`, if there is one.
+void finish_cancellation(const PublisherContext& context, const VersionGraph& graph,
+                         const Manifest& bases_record) try {
+  const std::string name = parse_alias_owner(bases_record.name)->name;
+  if (find_cancelled_timestamp(read_name(context, name)) == bases_record.timestamp)
+    remove_cancelled_deltas(context, graph, {.name = name, .timestamp = bases_record.timestamp});
+} catch (const CommandError& error) {
+  if (error.get_code() != ErrorCode::kUntrusted) throw;  // This key cannot remove that record either.
 }
 
 /// Only the newest versions get deltas, because a cleanup of old names would otherwise compress for hours.
@@ -104,14 +114,25 @@ void clean_up_or_warn(const PublisherContext& context, const ContentReference& r
   const std::vector<Manifest> manifests = list_manifests(context, "/");
   const VersionGraph graph(manifests);
   if (version && !is_cancelled) retain_deltas_or_warn(context, graph, *version);
-  collect_aliases(context, reference.name, manifests);
-  if (is_cancelled) remove_cancelled_deltas(context, graph, *version);
-  if (version) {
-    for (const auto& [base, successor] : graph.list_broken_chains(*version))
-      repair_chain(context, graph, *base, *successor);
-  } else if (const std::optional<uint64_t> timestamp = find_cancelled_timestamp(records)) {
-    remove_cancelled_deltas(context, graph, {.name = reference.name, .timestamp = *timestamp});
+  std::vector<Manifest> aliases = list_unused_aliases(reference.name, manifests);
+  // The bases record of a cancelled version outlasts its deltas, because it keeps them off mirrors.
+  try {
+    if (is_cancelled) remove_cancelled_deltas(context, graph, *version);
+    if (const std::optional<uint64_t> timestamp = find_cancelled_timestamp(records); timestamp && !version)
+      remove_cancelled_deltas(context, graph, {.name = reference.name, .timestamp = *timestamp});
+    for (const Manifest& alias : aliases) {
+      if (is_bases_record(alias.name) && parse_alias_owner(alias.name)->name != reference.name)
+        finish_cancellation(context, graph, alias);
+    }
+  } catch (const CommandError& /*error*/) {
+    std::erase_if(aliases, [](const Manifest& alias) { return is_bases_record(alias.name); });
+    remove_unused_aliases(context, aliases);
+    throw;
   }
+  remove_unused_aliases(context, aliases);
+  if (!version) return;
+  for (const auto& [base, successor] : graph.list_broken_chains(*version))
+    repair_chain(context, graph, *base, *successor);
 } catch (const CommandError& error) {
   context.handle_warning(
       fmt::format("any data that {} has kept from its bases remains until the same command runs again: {}",

@@ -26,6 +26,8 @@ RecordLocation locate_route_record(const Pack& target, const VersionIdentity& so
 
 RecordLocation locate_bases_record(const Pack& target) { return {get_record_name(target, "bases")}; }
 
+bool is_bases_record(std::string_view internal_name) { return internal_name.ends_with("/bases"); }
+
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint) {
   return locate_private_record(target, "files-", fingerprint);
 }

@@ -26,6 +26,7 @@ RecordLocation locate_route_record(const Pack& target, const VersionIdentity& so
 
 /// The record has the public bases of `target`, through which its siblings reach it.
 RecordLocation locate_bases_record(const Pack& target);
+bool is_bases_record(std::string_view internal_name);
 
 /// The record has the successor of `target` whose installation has `fingerprint`.
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint);
