@@ -56,6 +56,18 @@ A preloaded update has no download that could hide the check. A fetch that waits
 The result must reach another fetch, because `--preload --wait` installs with a second one, so it is a file of stamps that expires 15 minutes after the release. These stamps include the change time,
 since no read follows them. A release that is not scheduled gets no such check.
 
+Release 0.5.0 did that by default, so an update could exit 0 with a file that the disk had damaged in those minutes. P1 says that a fetch hashes what it keeps, so the check now serves only `--trust-unchanged`,
+where it narrows the trust from the last update to the last minutes. Measured from the release to the exit, for a preloaded patch of 10 MB beside 1 GB of kept files that are not in the page cache, on three cores and a
+virtual SSD, alternately:
+
+| Client | Seconds |
+|---|---|
+| 0.5.0 | 0.16, 0.48, 0.23 |
+| Now | 0.57, 0.63, 0.78 |
+| Now, with `--trust-unchanged` | 0.27, 0.31, 0.39 |
+
+The cost is one read of the kept files. Extrapolated to a hard disk of 100 MB/s, that is 10 s for each GB.
+
 ## What each change gained
 
 | On `hdd`, seconds (seeks) | Install | Resume | Update |

@@ -106,6 +106,7 @@ void run_fetch(const FetchArguments& arguments) {
   if (arguments.is_preload && arguments.is_stage && !arguments.waits_for_release)
     throw CommandError({ErrorCode::kInvalidArgument, "--preload with --stage needs --wait"});
   if (arguments.is_preload && arguments.waits_for_release) {
+    options.keeps_later_version = true;
     try {
       fetch_with_progress(arguments, options);
     } catch (const CommandError& error) {
@@ -114,7 +115,6 @@ void run_fetch(const FetchArguments& arguments) {
       spdlog::warn("the download starts at the release, because the preload has failed: {}", error.what());
     }
     options.mode = get_final_mode(arguments);
-    options.keeps_later_version = true;
   }
   const FetchResult progress = fetch_with_progress(arguments, options);
   const client::Release& release = progress.release;

@@ -191,7 +191,7 @@ struct Outcome {
   std::optional<NameInfo> info;                           ///< With Mode::kInspect and Status::kOk.
   std::shared_ptr<const std::vector<std::uint8_t>> data;  ///< With Mode::kMemory and Status::kOk.
 
-  /// Not empty if Options::keeps_later_version has left this version installed.
+  /// Not empty if Options::keeps_later_version has left this version installed or staged.
   std::string later_version_name;
 };
 
@@ -325,8 +325,8 @@ struct Options {
   /// With Mode::kMemory, a larger file gives Status::kInvalidArgument before its download.
   std::uint64_t max_memory_bytes = std::uint64_t{64} << 20;
 
-  /// For a channel of preloads: the fetch changes nothing if the channel's target precedes the installed
-  /// version, unless this channel has installed that one.
+  /// For a channel of preloads: the fetch changes nothing if the channel's target precedes an installed or
+  /// staged version, unless this channel has led to that one. It also applies to Mode::kPreload.
   bool keeps_later_version = false;
 
   /// An update of a directory does not read the files that it keeps, if they still have the size and the

@@ -72,7 +72,9 @@ Result<> read_record_files(FileSystem& file_system, const std::filesystem::path&
     return tl::unexpected(file_names.error());
   // Any other cause also fails save_channel_record(), and concerns no other fetch.
   for (const std::string& file_name : file_names.value_or(std::vector<std::string>())) {
-    if (!file_name.starts_with(get_file_prefix(name))) continue;
+    if (name.empty() ? file_name.find('-') != 2 * kDigestBytes
+                     : !file_name.starts_with(get_file_prefix(name)))
+      continue;
     const std::filesystem::path path = directory / file_name;
     Bytes bytes(kMaxChannelRecordBytes);
     const Result<size_t> size_bytes =

@@ -13,7 +13,7 @@ Result<std::vector<NameRecord>> load_channel_records(FileSystem& file_system,
                                                      const std::filesystem::path& directory,
                                                      const std::string& name);
 
-/// Returns those of all `directories`.
+/// Returns those of all `directories`. An empty `name` selects every name.
 Result<std::vector<NameRecord>> load_all_channel_records(FileSystem& file_system,
                                                          std::span<const std::filesystem::path> directories,
                                                          const std::string& name);

@@ -6,9 +6,9 @@
 #include "library/local_output.hpp"
 #include "library/path_syntax.hpp"
 #include "update/outputs/estimating_output.hpp"
-#include "update/outputs/output.hpp"
 #include "update/outputs/preload_output.hpp"
 #include "update/state/displacement_log.hpp"
+#include "update/state/installed_file.hpp"
 
 namespace rankcast::client {
 namespace {
@@ -125,7 +125,7 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   output_ = unwrap_result(make_output(options));
   if (!changed_output_path_.empty() && (options.waits_for_release || options.after_channel_version > 0))
     wait_lock_ = StateDirectory::lock_waiting_fetch(file_system_, changed_output_path_);
-  if (!changed_output_path_.empty() && options.waits_for_release && !options.trusts_unchanged_files)
+  if (!changed_output_path_.empty() && options.waits_for_release && options.trusts_unchanged_files)
     prerelease_check_.emplace(file_system_, executor_, changed_output_path_);
   // `commit` can run during the download, or after a kill. The first record can be a stale one.
   fetch_options.prepare_output = [this](const Manifest& manifest, uint64_t sequence_number) {
@@ -136,35 +136,38 @@ FetchSession::FetchSession(Connection& connection, const Options& options, Durat
   initial_counters_ = connection.get_node().get_counters();
 }
 
+OutputOptions FetchSession::make_output_options(const Options& options) {
+  channel_directories_ = list_channel_directories(file_system_, options);
+  return {.fetch_id = static_cast<uint64_t>(generate_node_id()),
+          .requested_name = requested_name_,
+          .displaced_paths = &displaced_paths_,
+          .defers_commit = options.mode == Mode::kStage,
+          .trusts_unchanged_files = options.trusts_unchanged_files,
+          .later_version_name = options.keeps_later_version ? &later_version_name_ : nullptr,
+          .channel_directories = channel_directories_,
+          .get_confirmed_record = [this] {
+            const FetchNode& node = connection_->get_node();
+            return std::pair(node.get_manifest()->name, node.get_resolution().sequence_number);
+          }};
+}
+
 Result<std::unique_ptr<FileOutput>> FetchSession::make_output(const Options& options) {
   const std::filesystem::path path =
       needs_output_path(options.mode) ? resolve_output_path(options.output_path) : "";
   mode_ = options.mode;
   if (mode_ == Mode::kInstall || mode_ == Mode::kStage || mode_ == Mode::kPreload)
     changed_output_path_ = remove_trailing_separator(path);
-  const std::string requested_name = unwrap_result(parse_content_reference(options.name)).name;
+  requested_name_ = unwrap_result(parse_content_reference(options.name)).name;
   switch (options.mode) {
     case Mode::kInstall:
     case Mode::kStage:
-      return open_output(file_system_, executor_, path,
-                         {.fetch_id = static_cast<uint64_t>(generate_node_id()),
-                          .requested_name = requested_name,
-                          .displaced_paths = &displaced_paths_,
-                          .defers_commit = options.mode == Mode::kStage,
-                          .trusts_unchanged_files = options.trusts_unchanged_files,
-                          .later_version_name = options.keeps_later_version ? &later_version_name_ : nullptr,
-                          .channel_directories = list_channel_directories(file_system_, options),
-                          .get_confirmed_record = [this] {
-                            const FetchNode& node = connection_->get_node();
-                            return std::pair(node.get_manifest()->name,
-                                             node.get_resolution().sequence_number);
-                          }});
+      return open_output(file_system_, executor_, path, make_output_options(options));
     case Mode::kEstimate:
-      return make_estimating_output(file_system_, executor_, path, requested_name);
+      return make_estimating_output(file_system_, executor_, path, requested_name_);
     case Mode::kVerify:
       return make_verifying_output(file_system_, executor_, path, verification_);
     case Mode::kPreload:
-      return make_preload_output(file_system_, executor_, path, requested_name);
+      return make_preload_output(file_system_, executor_, path, make_output_options(options));
     case Mode::kInspect:
       return make_summary_output(executor_, summary_);
     case Mode::kMemory:
@@ -222,6 +225,10 @@ Result<> FetchSession::check_staged_versions(const FetchNode& node) {
   if (is_successful && mode_ == Mode::kInstall && later_version_name_.empty()) {
     const auto status = file_system_.get_status(changed_output_path_);
     RANKCAST_RETURN_IF_ERROR(status);
+    if (status->value_or(FileStatus()).is_regular_file) {
+      record_installed_file(file_system_, channel_directories_.front(), changed_output_path_,
+                            node.get_manifest()->name, requested_name_);
+    }
     // The commit of a directory has removed the staged directories that it supersedes.
     is_obsolete = [is_obsolete, is_directory = status->value_or(FileStatus()).is_directory](
                       const StagedPublication& staged) {

@@ -7,6 +7,7 @@
 #include "runtime/thread_pool_executor.hpp"
 #include "update/commit/staging_removal.hpp"
 #include "update/outputs/memory_output.hpp"
+#include "update/outputs/output.hpp"
 #include "update/outputs/prerelease_check.hpp"
 #include "update/outputs/verifying_output.hpp"
 #include "update/state/staged_source.hpp"
@@ -43,6 +44,7 @@ class FetchSession {
  private:
   explicit FetchSession(Connection& connection);
 
+  OutputOptions make_output_options(const Options& options);
   Result<std::unique_ptr<FileOutput>> make_output(const Options& options);
 
   /// Notes which of the versions that earlier fetches have staged are withdrawn or replaced.
@@ -63,6 +65,8 @@ class FetchSession {
   std::optional<TokenRenewer> token_renewer_;
   VerificationReport verification_;
   std::vector<std::string> displaced_paths_;
+  std::string requested_name_;
+  std::vector<std::filesystem::path> channel_directories_;
   std::string later_version_name_;
   bool reports_displaced_paths_ = false;  ///< The destructor then clears their log.
   Mode mode_ = Mode::kInstall;

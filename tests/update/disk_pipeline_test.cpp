@@ -143,21 +143,36 @@ TEST_F(DiskPipelineTest, TrustedFilesAreReadOnlyIfTheirTimeHasChanged) {
   EXPECT_EQ(read_snapshot(disk), old_tree);
 }
 
-TEST_F(DiskPipelineTest, RepairIgnoresTheCheckBeforeARelease) {
+TEST_F(DiskPipelineTest, OnlyATrustingUpdateReliesOnTheCheckBeforeARelease) {
+  const auto run_check = [this] {
+    RandomExecutor executor;
+    PrereleaseCheck check(disk, executor, kOutputPath);
+    for (int count = 0; count < 2; ++count) {  // It first measures the installation.
+      check.advance_check({}, 0, 1);
+      while (executor.run_step()) continue;
+    }
+  };
+  const auto damage_kept_file = [this] {
+    disk.flip_bit("/games/output/kept1", 5, testbed::DiskLayer::kDevice);
+    disk.open_file("/games/output/kept1", OpenMode::kRead).value()->evict_cached_pages();
+    ASSERT_NE(read_snapshot(disk)["kept1"], new_tree["kept1"]);
+  };
   ASSERT_TRUE(fetch_version(old_version));
-  RandomExecutor executor;
-  PrereleaseCheck check(disk, executor, kOutputPath);
-  for (int count = 0; count < 2; ++count) {  // It first measures the installation.
-    check.advance_check({}, 0, 1);
-    while (executor.run_step()) continue;
-  }
-  ASSERT_TRUE(fetch_version(new_version));
+  run_check();
+  ASSERT_TRUE(fetch_version(new_version, true));
   ASSERT_EQ(kept_read_count, 0);
 
-  disk.flip_bit("/games/output/kept1", 5, testbed::DiskLayer::kDevice);
-  disk.open_file("/games/output/kept1", OpenMode::kRead).value()->evict_cached_pages();
-  ASSERT_NE(read_snapshot(disk), new_tree);
-  ASSERT_TRUE(fetch_version(new_version));
+  // A repair, and then an update, find the damage that has followed the check.
+  for (const auto& [version, tree] : {std::pair(new_version, new_tree), std::pair(old_version, old_tree)}) {
+    run_check();
+    damage_kept_file();
+    ASSERT_TRUE(fetch_version(version));
+    EXPECT_EQ(read_snapshot(disk), tree);
+  }
+
+  damage_kept_file();
+  run_check();
+  ASSERT_TRUE(fetch_version(new_version, true));
   EXPECT_EQ(read_snapshot(disk), new_tree);
 }
 

@@ -5,6 +5,7 @@
 #include "update/commit/staged_versions.hpp"
 #include "update/commit/update_planning.hpp"
 #include "update/commit/version_commit.hpp"
+#include "update/state/installed_file.hpp"
 #include "update/state/state_file.hpp"
 
 namespace rankcast {
@@ -68,7 +69,8 @@ Result<> check_staged_output(const StateDirectory& state, const StagedVersion& s
 }
 
 Result<> check_staged_version(const StateDirectory& state, const StagedVersion& staged) {
-  RANKCAST_RETURN_IF_ERROR(check_staged_source(state, staged.directory.path));
+  RANKCAST_RETURN_IF_ERROR(
+      check_staged_source(state.get_file_system(), state.get_output_path(), staged.directory.path));
   if (staged.directory.kind == StagedKind::kFile) return {};
   return staged.commit ? check_staged_output(state, staged)
                        : make_damaged_record_error(staged.directory.path / kStagedPlanName);
@@ -77,7 +79,11 @@ Result<> check_staged_version(const StateDirectory& state, const StagedVersion& 
 Result<> commit_staged_version(const StateDirectory& state, StagingLocations& locations,
                                const StagedVersion& staged, uint64_t fetch_id) {
   if (!staged.commit) {
+    const auto publication = read_staged_publication(state.get_file_system(), staged.directory);
+    RANKCAST_RETURN_IF_ERROR(publication);
     return commit_staged_file(state, fetch_id).map([&] {
+      record_installed_file(state.get_file_system(), publication->channel_directory, state.get_output_path(),
+                            publication->version.name, publication->requested_name);
       std::ignore = remove_staged_directory(state, staged.directory.path);
     });
   }

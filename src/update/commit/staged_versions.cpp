@@ -26,12 +26,13 @@ PathList list_all_entry_names(std::span<const StagedVersion> versions) {
   return names;
 }
 
-Result<std::vector<StagedVersion>> read_staged_versions(const StateDirectory& state) {
-  const auto directories = list_staged_directories(state.get_file_system(), state.get_path());
+Result<std::vector<StagedVersion>> read_staged_versions(FileSystem& file_system,
+                                                        const std::filesystem::path& state_path) {
+  const auto directories = list_staged_directories(file_system, state_path);
   RANKCAST_RETURN_IF_ERROR(directories);
   std::vector<StagedVersion> versions;
   for (const StagedDirectory& directory : *directories) {
-    Result<StagedVersion> version = read_staged_version(state.get_file_system(), directory);
+    Result<StagedVersion> version = read_staged_version(file_system, directory);
     RANKCAST_RETURN_IF_ERROR(version);
     versions.push_back(std::move(*version));
   }
@@ -50,7 +51,7 @@ Result<> write_staged_version(const StateDirectory& state, const CommitPlan& pla
 
 Result<std::vector<StagedVersion>> remove_staged_versions(const StateDirectory& state,
                                                           const StagedVersionFilter& is_removed) {
-  auto versions = read_staged_versions(state);
+  auto versions = read_staged_versions(state.get_file_system(), state.get_path());
   RANKCAST_RETURN_IF_ERROR(versions);
   std::vector<StagedVersion> kept_versions;
   for (StagedVersion& version : *versions) {

@@ -23,8 +23,9 @@ PathList list_all_entry_names(std::span<const StagedVersion> versions);
 
 using StagedVersionFilter = std::function<Result<bool>(const StagedVersion&)>;
 
-/// Returns all staged versions, or an error.
-Result<std::vector<StagedVersion>> read_staged_versions(const StateDirectory& state);
+/// Returns all staged versions, or an error. It needs no lock.
+Result<std::vector<StagedVersion>> read_staged_versions(FileSystem& file_system,
+                                                        const std::filesystem::path& state_path);
 
 /// Durably stages the version, whose files must be complete.
 Result<> write_staged_version(const StateDirectory& state, const CommitPlan& plan, const TreeIndex& index,

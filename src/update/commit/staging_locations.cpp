@@ -69,7 +69,8 @@ Result<PathList> StagingLocations::read_directory_list() const {
 }
 
 Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
-  const Result<PathList> staged_names = read_staged_versions(*state_).map(list_all_entry_names);
+  const Result<PathList> staged_names =
+      read_staged_versions(state_->get_file_system(), state_->get_path()).map(list_all_entry_names);
   RANKCAST_RETURN_IF_ERROR(staged_names);
   const NameFilter is_kept = [&](const StagingLocation& location, std::string_view name) {
     return staged_names->contains(name) || (is_used && is_used(location, name));

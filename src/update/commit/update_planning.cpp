@@ -184,6 +184,13 @@ Result<CommitPlan> begin_plan(const StateDirectory& state, const std::string& na
   auto versions = read_installed_versions(file_system, output_path, provenance, index);
   RANKCAST_RETURN_IF_ERROR(versions);
   installed = std::move(*versions);
+  for (const VersionRecord& record : installed.replaced) {
+    if (record.provenance.table_hash != provenance.table_hash) continue;
+    if (record.provenance.is_from_earlier_release) installed.provenance.channels.insert(kUnknownChannel);
+    if (record.provenance.version_name == provenance.version_name)
+      installed.provenance.channels.insert(record.provenance.channels.begin(),
+                                           record.provenance.channels.end());
+  }
   RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(file_system, output_path, installed));
   if (*exists) installed.provenance.mount_points = list_mount_points(file_system, output_path, index.files);
   if (*marker) RANKCAST_RETURN_IF_ERROR(check_mixed_versions(state, installed, index));

@@ -22,27 +22,20 @@ class FormatDispatcher final : public FileOutput {
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> manifest,
                      FetchOutputListener& listener) override {
-    manifest_ = manifest;
+    manifest_ = std::move(manifest);
     listener_ = &listener;
-    const auto begin_output = [this, manifest = std::move(manifest), &listener](TimePoint time) {
-      const bool is_tree = manifest->format == ContentFormat::kTree;
-      if (!is_tree && !outputs_.plain) {
-        listener.handle_output_result(time, tl::unexpected(outputs_.plain.error()));
-        return;
+    const auto begin_output = [this](TimePoint time) {
+      if (manifest_->format == ContentFormat::kTree) {
+        select_output(*outputs_.tree, time);
+      } else if (!outputs_.plain) {
+        listener_->handle_output_result(time, tl::unexpected(outputs_.plain.error()));
+      } else if (outputs_.find_later_version) {
+        output_ = outputs_.tree.get();
+        outputs_.find_later_version(time, manifest_, *listener_,
+                                    std::bind_front(&FormatDispatcher::begin_plain_file, this));
+      } else {
+        begin_plain_file(time);
       }
-      if (is_tree || !outputs_.begin_plain_rollback ||
-          manifest->size_bytes < outputs_.min_plain_rollback_bytes) {
-        select_output(is_tree ? *outputs_.tree : **outputs_.plain, time);
-        return;
-      }
-      if (!outputs_.comparing_plain) {
-        try_plain_rollback(time);
-        return;
-      }
-      // The search for a delta hashes the output on one thread, which a current output does not need.
-      output_ = outputs_.comparing_plain.get();
-      outputs_.comparing_plain->begin_comparison(
-          time, manifest, listener, std::bind_front(&FormatDispatcher::try_plain_rollback, this));
     };
     if (!std::exchange(has_begun_, true)) {
       begin_output(now);
@@ -94,6 +87,19 @@ class FormatDispatcher final : public FileOutput {
   }
 
  private:
+  void begin_plain_file(TimePoint now) {
+    if (!outputs_.begin_plain_rollback || manifest_->size_bytes < outputs_.min_plain_rollback_bytes) {
+      select_output(**outputs_.plain, now);
+    } else if (!outputs_.comparing_plain) {
+      try_plain_rollback(now);
+    } else {
+      // The search for a delta hashes the output on one thread, which a current output does not need.
+      output_ = outputs_.comparing_plain.get();
+      outputs_.comparing_plain->begin_comparison(
+          now, manifest_, *listener_, std::bind_front(&FormatDispatcher::try_plain_rollback, this));
+    }
+  }
+
   void try_plain_rollback(TimePoint now) {
     output_ = outputs_.tree.get();
     outputs_.begin_plain_rollback(now, manifest_, *listener_,

@@ -15,10 +15,13 @@ struct FormatOutputs {
 
   std::shared_ptr<PlainFileOutput> comparing_plain;  ///< `plain`, if it has this type.
 
-  /// If set, a large plain file begins here. See TreeOutput::begin_plain_rollback().
-  std::function<void(TimePoint, std::shared_ptr<const Manifest>, FetchOutputListener&,
-                     const DiskTasks::Completion&)>
-      begin_plain_rollback;
+  /// Begins a plain file in `tree`, which either completes it or calls the completion and is then idle.
+  using PlainStep = std::function<void(TimePoint, std::shared_ptr<const Manifest>, FetchOutputListener&,
+                                       const DiskTasks::Completion&)>;
+
+  PlainStep find_later_version;  ///< If set, each plain file begins here.
+  PlainStep
+      begin_plain_rollback;  ///< If set, a large one continues here. See TreeOutput::begin_plain_rollback().
   uint64_t min_plain_rollback_bytes = 0;  ///< The smallest plain file for `begin_plain_rollback`.
 
   /// If it is set, it is called before each content begins in `plain`.

@@ -6,6 +6,7 @@
 #include "update/outputs/tree_update.hpp"
 #include "update/preload/preload_reader.hpp"
 #include "update/reader/earlier_record_search.hpp"
+#include "update/reader/later_version_search.hpp"
 #include "update/reader/tree_output.hpp"
 
 namespace rankcast {
@@ -56,6 +57,13 @@ class TreeInstaller final : public TreeOutput {
     return progress;
   }
 
+  /// See FormatOutputs::find_later_version.
+  void check_plain_file(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                        FetchOutputListener& listener, const DiskTasks::Completion& handle_acceptance) {
+    handle_plain_acceptance_ = handle_acceptance;
+    begin_plain_file(now, std::move(manifest), listener);
+  }
+
   void remove_unused_staging(bool is_discarded) {
     const auto remove =
         is_discarded ? &Installation::remove_staged_data : &Installation::remove_empty_staging;
@@ -71,58 +79,50 @@ class TreeInstaller final : public TreeOutput {
   [[nodiscard]] bool needs_whole_tree() const override { return is_first_installation_; }
 
   void read_tree(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) override {
-    const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     content_hash_ = tree.get_version_hash();
     update_.reset();
     kept_progress_.reset();
+    // A plain file has an index only for its rollback, which follows the search.
+    if (options_.later_version_name == nullptr || (tree.is_plain_file() && tree.get_index().file_hash)) {
+      begin_update(tree, tasks, std::move(completion));
+      return;
+    }
+    const auto handle_result = [=, this, &tree, &tasks](TimePoint now,
+                                                        const std::string& later_version_name) {
+      *options_.later_version_name = later_version_name;
+      if (later_version_name.empty()) {
+        tree.is_plain_file() ? handle_plain_acceptance_(now) : begin_update(tree, tasks, completion);
+        return;
+      }
+      kept_progress_ = {.size_bytes = tree.is_plain_file() ? tree.get_pack().content->size_bytes
+                                                           : tree.get_index().files.get_stream_size(),
+                        .content_hash = content_hash_};
+      completion(now);
+    };
+    const LaterVersionQuery query{output_path_, options_.requested_name, options_.channel_directories,
+                                  options_.defers_commit ? TargetUse::kStage : TargetUse::kInstall};
+    later_search_.emplace(*file_system_, tasks, tree, query, handle_result).find_version();
+  }
+
+  void begin_update(RemoteTree& tree, DiskTasks& tasks, DiskTasks::Completion completion) {
+    const std::optional<Digest>& file_hash = tree.get_index().file_hash;
     record_source_ = make_source_recorder(*file_system_, source_, *tree.get_pack().content, options_);
     if (file_hash && !file_) {
       tasks.run_task(DiskQueue::kScanAndCommit, [this] { return tl::unexpected(file_.error()); }, {});
     } else if (file_hash) {
-      update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kRecentOnly, std::move(completion));
+      update_.emplace(*file_system_, tasks, tree, **file_, StampUse::kNone, std::move(completion));
     } else {
       const auto start_update = [this, &tasks, &tree, completion = std::move(completion)](
                                     const Provenance& provenance,
                                     const std::vector<Provenance>& identified_versions) {
         directory_->set_provenance(provenance, identified_versions);
-        update_directory(tree, tasks, provenance, completion);
+        update_.emplace(*file_system_, tasks, tree, *directory_,
+                        options_.trusts_unchanged_files ? StampUse::kTrust : StampUse::kDefer, completion);
       };
       record_search_.emplace(tasks, tree, start_update)
           .identify_records(*file_system_, output_path_, options_.requested_name,
                             options_.channel_directories);
     }
-  }
-
-  void update_directory(RemoteTree& tree, DiskTasks& tasks, const Provenance& provenance,
-                        const DiskTasks::Completion& completion) {
-    const auto start_update = [=, this, &tasks, &tree](TimePoint now) {
-      if (options_.later_version_name != nullptr && !options_.later_version_name->empty()) {
-        kept_progress_ = {.size_bytes = tree.get_index().files.get_stream_size(),
-                          .content_hash = content_hash_};
-        completion(now);
-        return;
-      }
-      update_.emplace(*file_system_, tasks, tree, *directory_,
-                      options_.trusts_unchanged_files ? StampUse::kTrust : StampUse::kDefer, completion);
-    };
-    const auto find_later_version = [=, this, &tree]() -> Result<> {
-      if (options_.later_version_name == nullptr) return {};
-      options_.later_version_name->clear();
-      const auto records = read_version_records(*file_system_, output_path_);
-      RANKCAST_RETURN_IF_ERROR(records);
-      // A version that is requested by its own name is always installed.
-      if (provenance.requested_name == provenance.version_name ||
-          !file_system_->get_status(output_path_).value_or(std::nullopt))
-        return {};
-      const ShortHash version_hash = identify_version(tree.get_index()).hash;
-      for (const VersionRecord& record : *records) {
-        if (record.provenance.requested_name != provenance.requested_name &&
-            precedes_version(provenance, version_hash, record.provenance))
-          *options_.later_version_name = record.provenance.version_name;
-      }
-      return {};
-    };
-    tasks.run_task(DiskQueue::kScanAndCommit, find_later_version, start_update);
   }
 
   void handle_finished_task(TimePoint now) override {
@@ -145,6 +145,8 @@ class TreeInstaller final : public TreeOutput {
   bool is_first_installation_;
   Result<std::unique_ptr<Installation>> file_;
   std::unique_ptr<Installation> directory_;
+  std::optional<LaterVersionSearch> later_search_;
+  DiskTasks::Completion handle_plain_acceptance_;
   std::optional<EarlierRecordSearch> record_search_;
   std::optional<TreeUpdate> update_;
   std::optional<FetchProgress> kept_progress_;  ///< Set in place of `update_` if a later version stays.
@@ -186,6 +188,8 @@ Result<std::unique_ptr<FileOutput>> open_output(FileSystem& file_system, Executo
                         std::bind_front(&TreeInstaller::remove_unused_staging, installer)};
   outputs.comparing_plain = plain_output;
   outputs.set_updating_tree(installer, file_system, path);
+  if (options.later_version_name != nullptr)
+    outputs.find_later_version = std::bind_front(&TreeInstaller::check_plain_file, installer);
   // A plain file reads no deltas, and can need their space.
   outputs.prepare_plain = [&file_system, path] {
     remove_spool_file(file_system, StateDirectory::find_path(file_system, path) / kSpoolFileName);

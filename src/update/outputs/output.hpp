@@ -17,8 +17,7 @@ struct OutputOptions {
 
   bool trusts_unchanged_files = false;  ///< See StampUse::kTrust.
 
-  /// If not null, a channel does not replace a later version that it has not installed. This then gets the
-  /// name of that version, and the output stays unchanged.
+  /// If not null, it gets the result of a LaterVersionSearch. Unless that is empty, nothing changes.
   std::string* later_version_name = nullptr;
 
   std::vector<std::filesystem::path> channel_directories;  ///< See load_all_channel_records().

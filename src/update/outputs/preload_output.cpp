@@ -4,6 +4,7 @@
 #include "content/name_record.hpp"
 #include "update/download/download_planner.hpp"
 #include "update/preload/preload_reader.hpp"
+#include "update/reader/later_version_search.hpp"
 #include "update/state/staged_source.hpp"
 
 namespace rankcast {
@@ -15,10 +16,12 @@ bool is_required(const FrameRequest& request) { return !request.pack->is_optiona
 class PreloadOutput final : public FileOutput {
  public:
   PreloadOutput(FileSystem& file_system, Executor& executor, std::filesystem::path output_path,
-                std::string requested_name, std::shared_ptr<PreloadSet> preloads)
+                const OutputOptions& options, std::shared_ptr<PreloadSet> preloads)
       : file_system_(&file_system),
         output_path_(std::move(output_path)),
-        requested_name_(std::move(requested_name)),
+        requested_name_(options.requested_name),
+        channel_directories_(options.channel_directories),
+        later_version_name_(options.later_version_name),
         preloads_(std::move(preloads)),
         tasks_(executor, std::bind_front(&PreloadOutput::handle_task_result, this)) {}
 
@@ -40,7 +43,7 @@ class PreloadOutput final : public FileOutput {
       pack_ = {manifest, manifest->get_release_key()};
       tasks_.run_task(
           DiskQueue::kScanAndCommit, [this] { return open_stores(); },
-          [this](TimePoint /*now*/) { identify_component(); });
+          [this](TimePoint /*now*/) { find_later_version(); });
     });
   }
 
@@ -68,7 +71,8 @@ class PreloadOutput final : public FileOutput {
 
   void commit_content(TimePoint /*now*/) override {
     tasks_.run_task(
-        DiskQueue::kScanAndCommit, [this] { return store_->sync_files().map([this] { release_files(); }); },
+        DiskQueue::kScanAndCommit,
+        [this] { return (has_store_ ? store_->sync_files() : Result<>()).map([this] { release_files(); }); },
         [this](TimePoint now) { listener_->handle_output_result(now, {}); });
   }
 
@@ -170,6 +174,33 @@ class PreloadOutput final : public FileOutput {
     return tree_ && tree_->get_footer().statement ? tree_->get_footer().statement->get_name() : "";
   }
 
+  /// No public version descends from one under embargo.
+  void find_later_version() {
+    unsaved_generations_.clear();
+    planner_.reset();
+    tree_.reset();
+    has_unused_index_ = false;
+    if (later_version_name_ != nullptr) later_version_name_->clear();
+    if (later_version_name_ == nullptr || pack_.content->is_embargoed()) {
+      identify_component();
+      return;
+    }
+    const auto handle_result = [this](TimePoint now, const std::string& later_version_name) {
+      *later_version_name_ = later_version_name;
+      later_version_name.empty() ? identify_component() : listener_->handle_output_verified(now);
+    };
+    const auto start_search = [=, this](TimePoint /*now*/) {
+      const LaterVersionQuery query{output_path_, requested_name_, channel_directories_, TargetUse::kPreload};
+      later_search_.emplace(*file_system_, tasks_, *tree_, query, handle_result).find_version();
+    };
+    has_unused_index_ = !tree_.emplace(pack_, *fetcher_).is_plain_file();
+    has_unused_index_ ? fetch_index(start_search) : start_search({});
+  }
+
+  void fetch_index(const DiskTasks::Completion& completion) {
+    tree_->fetch_index(std::bind_front(read_cached_index, std::ref(*file_system_), output_path_), completion);
+  }
+
   void identify_component() {
     const auto begin_version = [this](TimePoint /*now*/) {
       tasks_.run_task(
@@ -179,10 +210,7 @@ class PreloadOutput final : public FileOutput {
             plan_download();
           });
     };
-    unsaved_generations_.clear();
-    planner_.reset();
-    tree_.reset();
-    if (store_ || pack_.content->format != ContentFormat::kTree) {
+    if (store_ || has_unused_index_ || pack_.content->format != ContentFormat::kTree) {
       begin_version({});
     } else {
       tree_.emplace(pack_, *fetcher_).fetch_footer(begin_version);
@@ -214,12 +242,14 @@ class PreloadOutput final : public FileOutput {
       handle_ranges(std::vector<FrameRequest>{{&pack_, {0, pack_.content->size_bytes}}});
       return;
     }
-    planner_.emplace(tasks_, tree_.emplace(pack_, *fetcher_), *file_system_, output_path_, requested_name_);
-    if (pack_.content->is_embargoed()) {
+    if (!has_unused_index_) tree_.emplace(pack_, *fetcher_);
+    planner_.emplace(tasks_, *tree_, *file_system_, output_path_, requested_name_);
+    if (std::exchange(has_unused_index_, false)) {
+      planner_->plan_from_index(handle_ranges);
+    } else if (pack_.content->is_embargoed()) {
       tree_->fetch_footer([=, this](TimePoint /*now*/) { planner_->plan_from_footer(handle_ranges); });
     } else {
-      tree_->fetch_index(std::bind_front(read_cached_index, std::ref(*file_system_), output_path_),
-                         [=, this](TimePoint /*now*/) { planner_->plan_from_index(handle_ranges); });
+      fetch_index([=, this](TimePoint /*now*/) { planner_->plan_from_index(handle_ranges); });
     }
   }
 
@@ -316,6 +346,8 @@ class PreloadOutput final : public FileOutput {
   FileSystem* file_system_;
   std::filesystem::path output_path_;
   std::string requested_name_;
+  std::vector<std::filesystem::path> channel_directories_;
+  std::string* later_version_name_;
   std::shared_ptr<PreloadSet> preloads_;
   std::shared_ptr<PreloadStore> store_;  ///< Null until one of `preloads_` is selected.
   std::shared_ptr<StateLock> lock_;
@@ -330,6 +362,8 @@ class PreloadOutput final : public FileOutput {
   std::optional<FrameFetcher> fetcher_;
   Pack pack_;
   std::optional<RemoteTree> tree_;
+  std::optional<LaterVersionSearch> later_search_;
+  bool has_unused_index_ = false;  ///< `tree_` has fetched it for the search, and no plan has used it.
   std::optional<DownloadPlanner> planner_;
   std::map<std::pair<ContentId, bool>, Pack> raw_packs_;  ///< By content and Pack::is_optional.
   std::vector<FrameRequest> generations_;
@@ -342,7 +376,7 @@ class PreloadOutput final : public FileOutput {
   bool is_reading_ = false;
   bool has_store_ = false;
 
-  /// The footer, if it has arrived before `has_store_`.
+  /// The generations that have arrived before `has_store_`.
   std::vector<std::pair<GenerationKey, std::shared_ptr<const Generation>>> unsaved_generations_;
 };
 
@@ -350,12 +384,11 @@ class PreloadOutput final : public FileOutput {
 
 std::unique_ptr<FileOutput> make_preload_output(FileSystem& file_system, Executor& executor,
                                                 const std::filesystem::path& output_path,
-                                                std::string requested_name) {
+                                                const OutputOptions& options) {
   const std::filesystem::path path = remove_trailing_separator(output_path);
   const auto preloads = std::make_shared<PreloadSet>(file_system, path);
-  return add_preload_reader(
-      std::make_unique<PreloadOutput>(file_system, executor, path, std::move(requested_name), preloads),
-      preloads, PreloadRole::kPreload, executor, file_system, path);
+  return add_preload_reader(std::make_unique<PreloadOutput>(file_system, executor, path, options, preloads),
+                            preloads, PreloadRole::kPreload, executor, file_system, path);
 }
 
 }  // namespace rankcast

@@ -1,5 +1,6 @@
-// Hashes an installed directory shortly before a scheduled release, so that the update then reads only the
-// files that it changes (journal/disk-pipeline.md). It needs no lock, and a failure only costs that gain.
+// Hashes an installed directory shortly before a scheduled release, so that an update with StampUse::kTrust
+// trusts only recent verifications (journal/disk-pipeline.md). It needs no lock, and a failure only costs
+// that.
 #pragma once
 
 #include "update/scan/local_tree.hpp"

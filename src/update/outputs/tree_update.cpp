@@ -146,7 +146,7 @@ void TreeUpdate::verify_staging() {
 void TreeUpdate::finish_update(TimePoint now) {
   if (local_->has_wrong_assumption()) {
     // A file is damaged although it has its time. The new plan adopts what this one has staged.
-    stamp_use_ = StampUse::kRecentOnly;
+    stamp_use_ = StampUse::kNone;
     open_output();
   } else {
     remote_->is_plain_file() ? check_plain_file_hash() : completion_(now);

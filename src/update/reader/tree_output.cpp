@@ -45,6 +45,11 @@ void TreeOutput::begin_content(TimePoint now, std::shared_ptr<const Manifest> ma
   });
 }
 
+void TreeOutput::begin_plain_file(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                                  FetchOutputListener& listener) {
+  open_tree(now, std::move(manifest), listener, [this] { handle_index(); });
+}
+
 // It always hashes the output, because a successor under embargo has no marker. A refusal passes through a
 // task, which supplies its time.
 void TreeOutput::begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path,

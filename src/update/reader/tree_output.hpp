@@ -20,6 +20,10 @@ class TreeOutput : public FetchOutput {
   void begin_plain_rollback(FileSystem& file_system, const std::filesystem::path& output_path, TimePoint now,
                             std::shared_ptr<const Manifest> manifest, FetchOutputListener& listener,
                             const DiskTasks::Completion& handle_refusal);
+
+  /// Like begin_content(), for a plain file. read_tree() gets a tree without an index.
+  void begin_plain_file(TimePoint now, std::shared_ptr<const Manifest> manifest,
+                        FetchOutputListener& listener);
   void handle_generation(TimePoint now, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) final;
   void commit_content(TimePoint now) final;

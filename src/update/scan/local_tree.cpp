@@ -114,10 +114,12 @@ ReadTime LocalTree::select_read_time(size_t path_index) const {
   const TreeEntry& entry = files.get_entries()[path_index];
   const LocalEntry& local = entries_[path_index];
   if (!is_file_type(entry.type) || local.size_bytes != entry.range.size_bytes) return ReadTime::kScan;
-  if (!stamps_.recent.empty() &&
-      std::ranges::binary_search(stamps_.recent, compute_recent_stamp(files, entry, local.times)))
-    return ReadTime::kNever;
-  if (stamp_use_ == StampUse::kRecentOnly ||
+  if (stamp_use_ == StampUse::kTrust && !stamps_.recent.empty()) {
+    return std::ranges::binary_search(stamps_.recent, compute_recent_stamp(files, entry, local.times))
+               ? ReadTime::kNever
+               : ReadTime::kScan;
+  }
+  if (stamp_use_ == StampUse::kNone ||
       !std::ranges::binary_search(stamps_.installed,
                                   compute_file_stamp(files, entry, local.times.modification_time_ns)))
     return ReadTime::kScan;

@@ -30,12 +30,11 @@ struct LocalEntry {
   }
 };
 
-/// What a scan does with a file that has the content of the index according to FileStamps::installed. One
-/// with a recent stamp is never read.
+/// What a scan does with a file that has the content of the index according to its stamp.
 enum class StampUse : uint8_t {
-  kRecentOnly,  ///< The scan reads it.
-  kDefer,       ///< LocalTree::verify_assumed_files() reads it, unless every file has a stamp.
-  kTrust,       ///< It is never read.
+  kNone,   ///< The scan reads it.
+  kDefer,  ///< LocalTree::verify_assumed_files() reads it, unless every file has a stamp.
+  kTrust,  ///< It is never read. FileStamps::recent, if there are any, replace the other stamps.
 };
 
 class LocalTree {
@@ -137,7 +136,7 @@ class LocalTree {
   std::vector<ShortHash> piece_hashes_;
   std::vector<CopiedFile> copied_files_;
   FileStamps stamps_;
-  StampUse stamp_use_ = StampUse::kRecentOnly;
+  StampUse stamp_use_ = StampUse::kNone;
   std::atomic<bool> has_wrong_assumption_ = false;
   bool requires_read_access_ = false;
 };

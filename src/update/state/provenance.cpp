@@ -9,6 +9,9 @@ namespace {
 /// Starts each string of the encoding that is not a name.
 constexpr char kAnnotationMarker = '=';
 
+/// Starts the string of each channel other than the requested one.
+constexpr std::string_view kChannelPrefix = "=c";
+
 /// Starts the string with the fields other than the names.
 constexpr std::string_view kFieldsPrefix = "=@";
 
@@ -41,6 +44,7 @@ Provenance make_provenance(const std::string& version_name, const std::string& r
                            const std::optional<ComponentStatement>& statement, const FileTable& files) {
   Provenance provenance{version_name, requested_name, statement, hash_file_table(files), {version_name}};
   if (!requested_name.empty()) provenance.names.insert(requested_name);
+  if (!requested_name.empty() && requested_name != version_name) provenance.channels.insert(requested_name);
   return provenance;
 }
 
@@ -92,15 +96,22 @@ void write_provenance(BlockWriter& blocks, const Provenance& provenance) {
     strings.insert(std::string(provenance.is_from_earlier_release ? kIdentifiedFieldsPrefix : kFieldsPrefix)
                        .append(as_string_view(fields)));
   }
+  for (const std::string& channel : provenance.channels) {
+    if (channel == kUnknownChannel || channel != provenance.requested_name)
+      strings.insert(std::string(kChannelPrefix).append(channel));
+  }
   write_string_list(blocks, strings);
 }
 
 Provenance read_provenance(ByteReader& reader) {
   Provenance provenance{.is_from_earlier_release = true};
   std::set<std::string> names;
+  std::set<std::string> channels;
   for (std::string& text : read_string_list<std::vector<std::string>>(reader)) {
     if (!text.starts_with(kAnnotationMarker)) {
       names.insert(std::move(text));
+    } else if (text.starts_with(kChannelPrefix)) {
+      channels.insert(text.substr(kChannelPrefix.size()));
     } else if (text.starts_with(kFieldsPrefix) || text.starts_with(kIdentifiedFieldsPrefix)) {
       ByteReader fields(as_byte_span(text).subspan(kFieldsPrefix.size()));
       Provenance parsed{.version_name = fields.read_string(),
@@ -122,6 +133,9 @@ Provenance read_provenance(ByteReader& reader) {
   }
   if (names.empty()) names.insert(kUnknownVersionName);
   provenance.names = std::move(names);
+  if (!provenance.requested_name.empty() && provenance.requested_name != provenance.version_name)
+    channels.insert(provenance.requested_name);
+  provenance.channels = std::move(channels);
   return provenance;
 }
 

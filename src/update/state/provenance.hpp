@@ -10,6 +10,9 @@ namespace rankcast {
 /// Stands for the name of a version that state format 1 has recorded without one.
 inline constexpr const char* kUnknownVersionName = "";
 
+/// Stands for the channels that have led a release to a version without recording them.
+inline constexpr const char* kUnknownChannel = "";
+
 struct Provenance {
   std::string version_name;
   std::string requested_name;  ///< It differs from `version_name` if it is a channel.
@@ -35,6 +38,9 @@ struct Provenance {
   /// Releases before 0.5.0 have stored only `names`, which can include those of other components.
   /// EarlierRecordSearch can have added `version_name` and `statement`.
   bool is_from_earlier_release = false;
+
+  /// The channels that have led to this version. Unlike `names`, they are not inherited.
+  std::set<std::string> channels;
 
   /// Returns a name for messages, or an empty string if none is known.
   [[nodiscard]] std::string get_display_name() const;

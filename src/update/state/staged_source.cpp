@@ -46,11 +46,11 @@ std::string format_record_field(const NameRecord& record, bool has_sequence_numb
 }
 
 /// The default directories move with the output, unlike the recorded path.
-std::vector<std::filesystem::path> list_source_directories(const StateDirectory& state,
+std::vector<std::filesystem::path> list_source_directories(FileSystem& file_system,
+                                                           const std::filesystem::path& output_path,
                                                            const std::filesystem::path& recorded_path) {
   if (!recorded_path.filename().string().ends_with(kChannelDirectorySuffix)) return {recorded_path};
-  auto directories =
-      StateDirectory::list_channel_directories(state.get_file_system(), state.get_output_path());
+  auto directories = StateDirectory::list_channel_directories(file_system, output_path);
   if (std::ranges::count(directories, recorded_path) == 0) directories.push_back(recorded_path);
   return directories;
 }
@@ -101,6 +101,7 @@ Result<StagedPublication> read_staged_publication(FileSystem& file_system, const
   StagedPublication publication{.directory = directory,
                                 .version = *version,
                                 .requested_name = fields[kRequestedNameField],
+                                .channel_directory = fields[kChannelDirectoryField],
                                 .withdrawal_path = get_withdrawal_path(directory.path, fields)};
   if (fields.size() > kSourceFieldCount && fields.back().starts_with(kSequenceNumberPrefix)) {
     const std::string_view digits = std::string_view(fields.back()).substr(kSequenceNumberPrefix.size());
@@ -144,8 +145,9 @@ Result<> mark_withdrawn(FileSystem& file_system, const StagedPublication& public
   return file_system.sync_directory(publication.directory.path);
 }
 
-Result<> check_staged_source(const StateDirectory& state, const std::filesystem::path& directory) {
-  const auto source = read_source_fields(state.get_file_system(), directory);
+Result<> check_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
+                             const std::filesystem::path& directory) {
+  const auto source = read_source_fields(file_system, directory);
   RANKCAST_RETURN_IF_ERROR(source);
   // Release 0.3.0 has written the file only after it had staged the version.
   if (!*source) return {};
@@ -154,7 +156,7 @@ Result<> check_staged_source(const StateDirectory& state, const std::filesystem:
     return make_error(ErrorCode::kIo, "{} is damaged or unreadable",
                       (directory / kStagedSourceName).string());
   const auto records = load_intact_channel_records(
-      state.get_file_system(), list_source_directories(state, fields[kChannelDirectoryField]),
+      file_system, list_source_directories(file_system, output_path, fields[kChannelDirectoryField]),
       fields[kRequestedNameField]);
   RANKCAST_RETURN_IF_ERROR(records);
   for (const NameRecord& record : *records) {
@@ -165,7 +167,7 @@ Result<> check_staged_source(const StateDirectory& state, const std::filesystem:
     return make_error(
         ErrorCode::kNotFound,
         "the channel {} no longer points to the version that is staged for {}\n  fetch it again",
-        fields[kRequestedNameField], state.get_output_path().string());
+        fields[kRequestedNameField], output_path.string());
   }
   return {};
 }

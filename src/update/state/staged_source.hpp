@@ -31,6 +31,7 @@ struct StagedPublication {
   ContentReference version;      ///< Its name is empty if the source is missing or damaged.
   uint64_t sequence_number = 0;  ///< 0 if an earlier release has staged it.
   std::string requested_name;
+  std::filesystem::path channel_directory;
   bool is_damaged = false;
   bool is_withdrawn = false;
 
@@ -54,6 +55,7 @@ Result<> mark_withdrawn(FileSystem& file_system, const StagedPublication& public
 
 /// Fails if the source in `directory` is damaged, and with ErrorCode::kNotFound if the console has since
 /// saved a record that moves the channel elsewhere.
-Result<> check_staged_source(const StateDirectory& state, const std::filesystem::path& directory);
+Result<> check_staged_source(FileSystem& file_system, const std::filesystem::path& output_path,
+                             const std::filesystem::path& directory);
 
 }  // namespace rankcast

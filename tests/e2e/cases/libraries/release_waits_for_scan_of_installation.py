@@ -1,16 +1,17 @@
 """Detects this fault: at a scheduled release, a preloaded update first hashes the whole installation.
 
-Expected: a launcher that has waited for the release reads the unchanged files before it, and not again. It
-still repairs one that a program has written since, with its modification time restored. With CONTROL=1, the
-launcher trusts nothing, because the result of the check is removed, and must read every file.
+Expected: a launcher that trusts unchanged files and has waited for the release reads them before it, and not
+again. It still repairs one that a program has written since, with its modification time restored. With
+CONTROL=1, the installation trusts nothing, and must read every file.
 """
 
 import os
 import time
 from pathlib import Path
 
-from client_library import MODE_PRELOAD, OK, Fetch
+from client_library import MODE_PRELOAD, OK
 from harness import flip_bit, report_result, require_condition, require_success, wait_until
+from launcher_support import LauncherFetch
 from tree_network import NAME_PREFIX, TreeNetwork, generate_bytes, list_wrong_files
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -36,7 +37,8 @@ def schedule_release(delay_s):
 
 
 schedule_release(3600)
-with Fetch(name, [trees.router], "game", mode=MODE_PRELOAD, waits_for_release=True) as preload:
+with LauncherFetch(name, [trees.router], "game", mode=MODE_PRELOAD, waits_for_release=True,
+                   trusts_unchanged_files=True) as preload:
     require_condition(wait_until(lambda: preload.get_release()["is_waiting"], 30), "the fetch does not wait")
     is_early = wait_until(stamps_path.exists, 2.5)
     schedule_release(55)
@@ -48,10 +50,8 @@ damaged_path = Path("game/level3.pak")
 status = damaged_path.stat()
 flip_bit(damaged_path, 5)
 os.utime(damaged_path, ns=(status.st_atime_ns, status.st_mtime_ns))
-if IS_CONTROL:
-    stamps_path.unlink()
 start_bytes = get_read_bytes()
-with Fetch(name, [trees.router], "game") as fetch:
+with LauncherFetch(name, [trees.router], "game", trusts_unchanged_files=not IS_CONTROL) as fetch:
     require_condition(fetch.wait_for_outcome() == OK, fetch.format_outcome())
 read_bytes, wrong_paths = get_read_bytes() - start_bytes, list_wrong_files("game", files)
 has_read_all = read_bytes >= 10 * FILE_BYTES
