@@ -39,6 +39,12 @@ bool TokenGate::allows_generation(FaceId face_id, const GenerationKey& key) {
   return false;
 }
 
+std::string_view TokenGate::get_token_prefix(FaceId face_id) const {
+  const auto item = clients_.find(face_id);
+  if (item == clients_.end() || !item->second.grant) return "/";
+  return item->second.grant->name_prefix;
+}
+
 TokenGate::Client* TokenGate::update_client(FaceId face_id) {
   const auto item = clients_.find(face_id);
   if (item == clients_.end()) return nullptr;

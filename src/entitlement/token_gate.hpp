@@ -43,6 +43,9 @@ class TokenGate final : private FaceListener {
   Access check_name(FaceId face_id, std::string_view name);
   bool allows_generation(FaceId face_id, const GenerationKey& key);
 
+  /// Returns the prefix of the accepted token, or "/" without one.
+  [[nodiscard]] std::string_view get_token_prefix(FaceId face_id) const;
+
   void collect_metrics(MetricList& metrics) const;
 
  private:

@@ -18,6 +18,10 @@ std::string describe_status(TokenStatus status, const Token& token) {
     case TokenStatus::kExpired:
       return fmt::format("the token has expired at {}", format_timestamp(token.expiry_time));
     case TokenStatus::kAccepted:
+      return fmt::format(
+          "the token is valid only for {}; the name is a channel with a target outside that prefix, "
+          "or the server does not trust the token's issuer for this name",
+          token.name_prefix);
     case TokenStatus::kUnknownIssuer:
       return "the server does not trust the token's issuer for this name";
     case TokenStatus::kWrongConsole:

@@ -37,6 +37,8 @@ void Connection::detect_system_sleep(TimePoint now) {
 }
 
 void Connection::start_fetch(const FetchOptions& options, FetchOutput& output) {
+  // A session keeps its token until the expiry, and the next fetch can be that of another player.
+  if (options.credentials) is_reusable_ = false;
   if (node_) {
     node_->start_next_fetch(options, output);
     return;

@@ -33,7 +33,8 @@ class Connection {
   void start_idle_thread();
   void stop_idle_thread();
 
-  /// Returns false if the paths are no longer those of get_paths(), or if the loop has failed.
+  /// Returns false if the paths are no longer those of get_paths(), if a fetch has had a token, or if the
+  /// loop has failed.
   [[nodiscard]] bool is_reusable() const { return is_reusable_; }
   [[nodiscard]] const std::vector<Path>& get_paths() const { return paths_; }
   [[nodiscard]] const std::string& get_proxy_option() const { return proxy_option_; }

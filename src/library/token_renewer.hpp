@@ -14,7 +14,7 @@ class TokenRenewer {
   TokenRenewer(const TokenRenewer&) = delete;
   TokenRenewer& operator=(const TokenRenewer&) = delete;
 
-  /// An idle connection keeps the credentials, and requests a renewal if a router reports their expiry.
+  /// The connection keeps the credentials until it has closed, and can request a renewal in that time.
   ~TokenRenewer() { credentials_->set_renewal_handler(nullptr); }
 
   [[nodiscard]] const std::shared_ptr<Credentials>& get_credentials() const { return credentials_; }

@@ -10,6 +10,24 @@ bool is_listed_publicly(const Manifest& manifest) {
 
 }  // namespace
 
+bool has_restricted_target_outside(const Catalog& catalog, const NameRecord& record,
+                                   std::string_view name_prefix) {
+  const ChannelPointer* pointer = record.get_channel_pointer();
+  return pointer != nullptr && !has_name_prefix(pointer->target.name, name_prefix) &&
+         catalog.get_trust_store().find_restriction(pointer->target.name) != nullptr;
+}
+
+bool is_withheld_record(const Catalog& catalog, const NameRecord& record) {
+  return !std::holds_alternative<Tombstone>(record.change) &&
+         !catalog.get_trust_store().is_key_trusted(record.get_publisher_key(), record.get_name());
+}
+
+NameRecord redact_record(const NameRecord& record) {
+  return {.sequence_number = record.sequence_number,
+          .change = Tombstone{.reference = {record.get_name()}, .publisher_key = record.get_publisher_key()},
+          .signer_key = record.signer_key};
+}
+
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,
                                                 std::string_view name_prefix, ListingAudience audience) {
   if (is_hidden_name(catalog, name, name_prefix, audience)) return {};

@@ -10,13 +10,26 @@ namespace rankcast {
 /// Only a publisher sees aliases, names under embargo, and those of an untrusted key, which it can unpublish.
 enum class ListingAudience : uint8_t { kClient, kPublisher };
 
-/// Only a prefix under the same restriction lists a restricted name, so a page does not depend on a token.
+/// Only a prefix under the same restriction lists a restricted name.
 inline bool is_hidden_name(const Catalog& catalog, std::string_view name, std::string_view name_prefix,
                            ListingAudience audience) {
   return audience == ListingAudience::kClient &&
          ((is_internal_name(name) && !is_internal_name(name_prefix)) ||
           catalog.get_trust_store().is_restricted_from(name, name_prefix));
 }
+
+/// Returns whether `record` is a channel with a restricted target that `name_prefix` does not cover.
+bool has_restricted_target_outside(const Catalog& catalog, const NameRecord& record,
+                                   std::string_view name_prefix);
+
+/// Returns whether clients must not get `record`. A node trusts the key of a restricted prefix only if it has
+/// the restriction, so any other key can belong to one. A tombstone describes no version.
+bool is_withheld_record(const Catalog& catalog, const NameRecord& record);
+
+/// Returns what a client gets instead of a withheld record: its name, sequence number and keys, as a
+/// tombstone that no client accepts, because it has no signature. The number shows that an older record is
+/// outdated.
+NameRecord redact_record(const NameRecord& record);
 
 /// Returns the manifests of `name`, or the record of a channel and the manifest of its target.
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,

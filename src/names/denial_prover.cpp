@@ -14,15 +14,15 @@ constexpr size_t kMaxContendedNonceCount = 256;
 }  // namespace
 
 void DenialProver::prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
-                                ReplySender send_reply) {
+                                ReplySender send_reply, EntryPredicate is_withheld) {
   if (!rate_limiter_.take_token(now, kMaxProofsPerSecond)) {
     ++overload_count_;
     send_reply(
         encode_directory_reply({.request_id = request.request_id, .status = DirectoryStatus::kOverloaded}));
     return;
   }
-  PendingDenial& denial = pending_denials_.emplace_back(
-      PendingDenial{request, std::move(reply), std::move(send_reply), now + kProofTimeout});
+  PendingDenial& denial = pending_denials_.emplace_back(PendingDenial{
+      request, std::move(reply), std::move(send_reply), std::move(is_withheld), now + kProofTimeout});
   std::vector<CatalogAnswer> local_answers;
   for (CatalogQuery& query : list_queries(denial)) {
     for (const NodeId origin_id : routes_->list_remote_origins()) {
@@ -70,6 +70,7 @@ void DenialProver::add_to_proof(PendingDenial& denial, const CatalogAnswer& answ
     if (contended_nonces_.size() > kMaxContendedNonceCount) contended_nonces_.pop_front();
     return;
   }
+  if (std::ranges::any_of(answer.entries, denial.is_withheld)) return;
   DenialProof& proof = denial.proof;
   std::erase_if(proof.answers, [&](const CatalogAnswer& other) {
     return other.query.origin_id == answer.query.origin_id && other.query.key == answer.query.key;

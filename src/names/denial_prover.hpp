@@ -14,15 +14,17 @@ namespace rankcast {
 class DenialProver {
  public:
   using ReplySender = std::function<void(Bytes)>;
+  using EntryPredicate = std::function<bool(const CatalogEntry&)>;
 
   DenialProver(const DistanceVector& routes, const OriginRegistry& origins, QueryForwarder& queries)
       : routes_(&routes), origins_(&origins), queries_(&queries) {}
 
   /// Sends `reply` once the origins have answered for the nonce of `request`. If they disagree, or after a
   /// timeout, it sends the reply without a proof, so that the client repeats its request. Once they have
-  /// disagreed on a page, the queries of that request also carry the page.
+  /// disagreed on a page, the queries of that request also carry the page. The proof has no answer with an
+  /// entry that satisfies `is_withheld`, such as an unfinished vote or an outdated record.
   void prove_denial(TimePoint now, const DirectoryRequest& request, DirectoryReply reply,
-                    ReplySender send_reply);
+                    ReplySender send_reply, EntryPredicate is_withheld);
 
   /// Takes a verified answer whose query ID has kProofQueryFlag.
   void handle_answer(const CatalogAnswer& answer);
@@ -36,6 +38,7 @@ class DenialProver {
     DirectoryRequest request;
     DirectoryReply reply;
     ReplySender send_reply;
+    EntryPredicate is_withheld;
     TimePoint end_time;
     std::multiset<std::pair<NodeId, CatalogKey>> unanswered_queries;
     DenialProof proof;

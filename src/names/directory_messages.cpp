@@ -12,6 +12,7 @@ constexpr uint8_t kReplyType = 3;  ///< The lower types are the values of Direct
 
 // The extension fields of a request and of a reply.
 constexpr uint64_t kDenialNonceField = 1;
+constexpr uint64_t kTokenPrefixField = 2;
 constexpr uint64_t kDenialProofField = 1;
 
 void write_holder(ByteWriter& writer, const HolderInfo& holder) {
@@ -48,6 +49,10 @@ Bytes encode_directory_request(const DirectoryRequest& request) {
     write_content_reference(writer, request.reference);
   }
   if (request.denial_nonce != 0) write_varint_extension(writer, kDenialNonceField, request.denial_nonce);
+  if (request.token_prefix != "/") {
+    writer.write_varint(kTokenPrefixField);
+    writer.write_string(request.token_prefix);
+  }
   return bytes;
 }
 
@@ -65,6 +70,9 @@ std::optional<DirectoryRequest> parse_directory_request(ByteSpan bytes) {
   }
   read_extensions(reader, [&](uint64_t type, ByteReader& field) {
     if (type == kDenialNonceField) request.denial_nonce = field.read_varint();
+    if (type != kTokenPrefixField) return;
+    const ByteSpan value = field.read_bytes(field.get_remaining_size());
+    request.token_prefix.assign(value.begin(), value.end());
   });
   return reader.accept_if_complete(std::move(request));
 }

@@ -25,6 +25,10 @@ struct DirectoryRequest {
   std::string name_prefix;     ///< kList only.
   std::string after_name;      ///< kList only: the last name of the previous page, or empty.
   uint64_t denial_nonce = 0;   ///< Unless it is 0, kNotFound and each page need a proof for this nonce.
+
+  /// The prefix of the session's token. DirectoryService sets it for a restricted name, whatever the client
+  /// has sent.
+  std::string token_prefix = "/";
   bool operator==(const DirectoryRequest&) const = default;
 };
 

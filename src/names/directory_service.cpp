@@ -1,7 +1,5 @@
 #include "names/directory_service.hpp"
 
-#include "names/directory_messages.hpp"
-
 namespace rankcast {
 namespace {
 
@@ -30,7 +28,7 @@ void DirectoryService::send_reply(FaceId face_id, ByteSpan reply) {
     send_message(face_id, reply);
   } else if (!std::exchange(request->second.needs_forwarding, true) && access == Access::kRefused) {
     // A reload has removed the issuer. The client would otherwise take its last record as current.
-    send_status(face_id, request->second.request_id, DirectoryStatus::kNotEntitled);
+    send_status(face_id, request->second.request.request_id, DirectoryStatus::kNotEntitled);
   }
 }
 
@@ -74,32 +72,32 @@ void DirectoryService::handle_message(TimePoint now, FaceId face_id, MessageChan
   if (restricted_requests_.erase(face_id) > 0) forward_request_(now, face_id, {});
   const std::string& name =
       request->operation == DirectoryOperation::kList ? request->name_prefix : request->reference.name;
-  Bytes bytes(message.begin(), message.end());
   if (faces_->find_face(face_id)->is_incoming_client() && gate_.is_restricted(name)) {
-    restricted_requests_[face_id] = {request->request_id, name, std::move(bytes)};
+    restricted_requests_[face_id] = {name, *request};
     handle_token_result(now, face_id);
   } else {
-    forward_request_(now, face_id, std::move(bytes));
+    forward_request_(now, face_id, Bytes(message.begin(), message.end()));
   }
 }
 
 void DirectoryService::handle_token_result(TimePoint now, FaceId face_id) {
   const auto item = restricted_requests_.find(face_id);
   if (item == restricted_requests_.end()) return;
-  RestrictedRequest& request = item->second;
-  const Access access = gate_.check_name(face_id, request.name);
-  if (access == Access::kRefused) {
-    handle_token_expiry(face_id);
-  } else if (access == Access::kAllowed && std::exchange(request.needs_forwarding, false)) {
-    forward_request_(now, face_id, request.message);
-  }
+  auto& [name, request, needs_forwarding] = item->second;
+  const Access access = gate_.check_name(face_id, name);
+  if (access == Access::kRefused) handle_token_expiry(face_id);
+  if (access != Access::kAllowed) return;
+  const std::string_view token_prefix = gate_.get_token_prefix(face_id);
+  if (!std::exchange(needs_forwarding, false) && request.token_prefix == token_prefix) return;
+  request.token_prefix = token_prefix;
+  forward_request_(now, face_id, encode_directory_request(request));
 }
 
 void DirectoryService::handle_token_expiry(FaceId face_id) {
   const auto item = restricted_requests_.find(face_id);
   if (item == restricted_requests_.end()) return;
   item->second.needs_forwarding = true;
-  send_status(face_id, item->second.request_id, DirectoryStatus::kNotEntitled);
+  send_status(face_id, item->second.request.request_id, DirectoryStatus::kNotEntitled);
 }
 
 void DirectoryService::handle_face_down(TimePoint now, FaceId face_id) {

@@ -7,11 +7,9 @@
 
 #include "base/rate_limiter.hpp"
 #include "entitlement/token_gate.hpp"
+#include "names/directory_messages.hpp"
 
 namespace rankcast {
-
-struct DirectoryRequest;
-enum class DirectoryStatus : uint8_t;
 
 class DirectoryService final : public FaceListener, private AccessObserver {
  public:
@@ -34,9 +32,8 @@ class DirectoryService final : public FaceListener, private AccessObserver {
  private:
   /// A client's latest request, if that is for a restricted name.
   struct RestrictedRequest {
-    uint64_t request_id = 0;
     std::string name;
-    Bytes message;
+    DirectoryRequest request;
     bool needs_forwarding = true;  ///< The client has missed a reply.
   };
 

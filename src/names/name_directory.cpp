@@ -41,6 +41,22 @@ uint16_t get_load_progress(const Catalog& catalog, const DistanceVector& routes)
       std::min<uint64_t>(version / ((kMaxCatalogEntries / UINT16_MAX) + 1), UINT16_MAX));
 }
 
+/// Redacts the first withheld record, and removes the rows after it, which belong to the same name or to its
+/// target. A denial would need a proof that has the record.
+void redact_withheld_rows(const Catalog& catalog, DirectoryReply& reply) {
+  const auto is_withheld = [&](const DirectoryRow& row) { return is_withheld_record(catalog, row.record); };
+  const auto row = std::ranges::find_if(reply.rows, is_withheld);
+  if (row == reply.rows.end()) return;
+  if (reply.status == DirectoryStatus::kOk) {
+    // A migrated name can also have a trusted manifest.
+    std::erase_if(reply.rows, is_withheld);
+    return;
+  }
+  reply.status = DirectoryStatus::kUntrusted;
+  *row = {.record = redact_record(row->record)};
+  reply.rows.erase(std::next(row), reply.rows.end());
+}
+
 }  // namespace
 
 void NameDirectory::answer_request(TimePoint now, RequesterId requester_id, DirectoryRequest request,
@@ -200,7 +216,10 @@ bool NameDirectory::handle_reports(TimePoint now, const std::shared_ptr<OpenRequ
   const bool is_provable = reply.freshness == Freshness::kConfirmed ||
                            (open->request.operation == DirectoryOperation::kList && has_read_quorum(reply));
   if (open->request.denial_nonce != 0 && is_provable && denies_names(open->request, reply)) {
-    prover_->prove_denial(now, open->request, reply, open->send_reply);
+    const auto is_withheld = [this, is_from_client = !open->is_from_publisher](const CatalogEntry& entry) {
+      return is_from_client && is_withheld_record(*catalog_, *entry.record);
+    };
+    prover_->prove_denial(now, open->request, reply, open->send_reply, is_withheld);
   } else {
     open->send_reply(encode_directory_reply(reply));
   }
@@ -232,18 +251,20 @@ DirectoryReply NameDirectory::make_name_reply(const OpenRequest& open,
                                               std::span<const OriginReport> reports) const {
   const ContentReference& reference = open.request.reference;
   DirectoryReply reply = count_confirmations(open.request, reports);
-  const ChannelPointer* pointer = catalog_->get_records(reference.name).find_channel_pointer();
+  const RecordSet& records = catalog_->get_records(reference.name);
+  const ChannelPointer* pointer = records.find_channel_pointer();
   const TrustStore& trust_store = catalog_->get_trust_store();
   const bool has_become_restricted =
       open.was_name_public && trust_store.find_restriction(reference.name) != nullptr;
   const bool has_restricted_target =
-      pointer != nullptr && trust_store.is_restricted_from(pointer->target.name, reference.name);
+      pointer != nullptr &&
+      (trust_store.is_restricted_from(pointer->target.name, reference.name) ||
+       has_restricted_target_outside(*catalog_, *records.find_current_record(), open.request.token_prefix));
   if (!open.is_from_publisher && (has_become_restricted || has_restricted_target))
     return {.request_id = reply.request_id, .status = DirectoryStatus::kNotEntitled};
   reply.rows = find_rows(reference.name, open);
   if (has_read_quorum(reply) && is_record_replicated(*catalog_, reference.name, reports) &&
-      is_record_replicated(*catalog_, catalog_->get_records(reference.name).follow_channel(reference).name,
-                           reports)) {
+      is_record_replicated(*catalog_, records.follow_channel(reference).name, reports)) {
     reply.freshness = Freshness::kConfirmed;
   }
   // No signature supports the denial of a name without a record, so that needs more evidence.
@@ -257,6 +278,7 @@ DirectoryReply NameDirectory::make_name_reply(const OpenRequest& open,
         reply.freshness == Freshness::kConfirmed ? DirectoryStatus::kNotFound : DirectoryStatus::kUndecided;
   }
   reply.status = find_publication_status(reference).value_or(absence_status);
+  if (!open.is_from_publisher) redact_withheld_rows(*catalog_, reply);
   return reply;
 }
 
@@ -299,7 +321,8 @@ std::vector<std::string_view> NameDirectory::add_listing_page(const OpenRequest&
     std::vector<DirectoryRow> rows;
     for (const RecordPointer& record : list_visible_records(*catalog_, *name, request.name_prefix, audience))
       rows.push_back(make_row(*record, request.operation));
-    if (rows.empty()) continue;
+    if (rows.empty() || has_restricted_target_outside(*catalog_, rows.front().record, request.token_prefix))
+      continue;
     size_bytes += get_encoded_size(rows);
     reply.has_next_page = size_bytes > max_size_bytes && !reply.rows.empty();
     if (reply.has_next_page) break;

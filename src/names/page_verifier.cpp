@@ -63,9 +63,12 @@ bool PageVerifier::is_page_acceptable(const std::vector<NameRecord>& page_record
     if (++record == page_records.end()) return false;
     records.push_back(std::make_shared<const NameRecord>(*record));
   }
-  // A name that is not visible now, and that the page omits, needs no check.
+  // A name that is not visible now, and that the page omits, needs no check. Neither does a channel whose
+  // target the client's token may not cover.
   for (const auto& [name, records] : current_view.records) {
-    if (is_name_covered(name, range.last_name)) listed.try_emplace(name);
+    if (is_name_covered(name, range.last_name) &&
+        !has_restricted_target_outside(*catalog_, *records.front(), range.name_prefix))
+      listed.try_emplace(name);
   }
   RecordsByName first = first_view.records;
   return std::ranges::all_of(listed, [&](const auto& item) {

@@ -217,7 +217,11 @@ def test_channels_deltas_embargoes_and_preloads(store):
 
     fetch = store.start_fetch(channel, *Console(store.keys, channel.name).arguments)
     fetch.wait_for_exit(8)
-    assert f"{first.name} is restricted: the token is valid only for {channel.name}" in fetch.read_stderr()
+    assert f"{channel.name} is restricted: the token is valid only for {channel.name}" in fetch.read_stderr()
+    assert first.name not in fetch.read_stderr()
+    for prefix, expected_names in ((channel.name, []), ("/paid/game", [channel.name])):
+        assert store.list_names(channel.name, *store.keys.trust_arguments,
+                                *Console(store.keys, prefix).arguments) == expected_names
 
     output_path = network.make_path("console") / "game"
 

@@ -51,6 +51,17 @@ struct InterestCounter final : InterestHandler, SliceHandler {
   size_t nack_count = 0;
 };
 
+/// Keeps the bytes of all directory replies.
+struct ReplyRecorder final : FaceListener {
+  void handle_message(TimePoint /*now*/, FaceId /*face_id*/, MessageChannel channel,
+                      ByteSpan message) override {
+    if (channel == MessageChannel::kDirectory) bytes.insert(bytes.end(), message.begin(), message.end());
+  }
+  [[nodiscard]] bool has_bytes(ByteSpan value) const { return !std::ranges::search(bytes, value).empty(); }
+
+  Bytes bytes;
+};
+
 struct RenewalTest : testing::Test, RoutingNetwork {
   RenewalTest() {
     get_agent(origin).set_trust_store(make_restricted_store());
@@ -63,6 +74,7 @@ struct RenewalTest : testing::Test, RoutingNetwork {
       ++renewal_count;
       if (!is_login_blocked) credentials->finish_renewal(issue_token());
     });
+    client.faces.add_listener(replies);
     start_node(client_host, client);
     client_link = add_link(client_host, router_host, make_symmetric_link(100, kRoundTrip));
     client_face_id = client.faces.open_face(get_uplink_path(client_link));
@@ -85,16 +97,46 @@ struct RenewalTest : testing::Test, RoutingNetwork {
   [[nodiscard]] Result<Token> issue_token() const {
     if (is_login_down) return make_error(ErrorCode::kOther, "HTTP 503");
     return IssuerKey(issuer_key)
-        .issue_token("/paid", credentials->get_public_key(), get_unix_time() + (lifetime / 1us));
+        .issue_token(token_prefix, credentials->get_public_key(), get_unix_time() + (lifetime / 1us));
   }
 
   void publish_version(uint64_t number) {
     announce_record(origin, make_publication("/paid/game", std::string(number, 'x'), number, kPaidPublisher));
   }
 
-  void watch_name() {
+  /// Points /paid/owned/next to a new version of /paid/game, and returns that.
+  RecordPointer set_channel(uint64_t number) {
+    const RecordPointer target =
+        make_publication("/paid/game", std::string(number, 'x'), number, kPaidPublisher);
+    const ChannelPointer pointer = sign_channel_pointer(
+        {.name = "/paid/owned/next", .target = target->get_reference(), .target_sequence_number = number},
+        kPaidPublisher);
+    announce_record(origin, target);
+    announce_record(origin, std::make_shared<const NameRecord>(
+                                sign_name_record(number, pointer, RecordStage::kCommitted, kPaidPublisher)));
+    return target;
+  }
+
+  /// Sends each kind of request for `reference`, with and without a nonce.
+  void send_all_requests(const ContentReference& reference) {
+    for (const auto operation :
+         {DirectoryOperation::kResolve, DirectoryOperation::kDescribe, DirectoryOperation::kList}) {
+      for (const uint64_t nonce : {uint64_t{0}, UINT64_MAX}) {
+        client.faces.send_message(client_face_id, MessageChannel::kDirectory,
+                                  encode_directory_request({.operation = operation,
+                                                            .reference = reference,
+                                                            .name_prefix = reference.name,
+                                                            .denial_nonce = nonce}));
+        const size_t size_bytes = replies.bytes.size();
+        run_for(5s);
+        EXPECT_GT(replies.bytes.size(), size_bytes);
+      }
+    }
+  }
+
+  void watch_name(const std::string& name = "/paid/game") {
     client.presenter.set_credentials(credentials);
-    client.resolver.resolve_name({"/paid/game"}, [this](TimePoint, const auto& result) {
+    client.resolver.resolve_name({name}, [this](TimePoint, const auto& result) {
       if (result) {
         version = (*result)->size_bytes;
       } else {
@@ -113,10 +155,12 @@ struct RenewalTest : testing::Test, RoutingNetwork {
   LinkId client_link{};
   FaceId client_face_id{};
   InterestCounter interest_counter;
+  ReplyRecorder replies;
   RoutingNode router{make_router_options(), make_restricted_store()};
   EntitledNode client{make_face_options(Role::kClient), make_restricted_store()};
   std::shared_ptr<Credentials> credentials = std::make_shared<Credentials>(ConsoleKey{{5}});
   PrivateKey issuer_key = kIssuer;
+  std::string token_prefix = "/paid";
   Duration lifetime = 60s;
   bool is_login_down = false;
   bool is_login_blocked = false;
@@ -238,6 +282,45 @@ TEST_F(RenewalTest, WatcherFromBeforeTheRestrictionGetsNoLaterRecord) {
   router.agent.set_trust_store(make_restricted_store());
   publish_version(2);
   EXPECT_FALSE(wait_for_version(2));
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
+}
+
+TEST_F(RenewalTest, RouterWithoutTheRestrictionRevealsNoRecord) {
+  router.agent.set_trust_store(make_trust_store());
+  const Manifest target = *set_channel(2)->get_manifest();
+  run_for(1s);
+  send_all_requests({"/paid/owned/next"});
+  EXPECT_FALSE(replies.has_bytes(as_byte_span(target.name)));
+  send_all_requests({target.name});
+  // The proof of a denial would have the origins' records of the name.
+  send_all_requests({target.name, ContentId{}});
+  EXPECT_FALSE(replies.has_bytes(target.content_hash));
+  EXPECT_FALSE(replies.has_bytes(target.content_id.bytes));
+}
+
+TEST_F(RenewalTest, ChannelRevealsItsTargetOnlyToATokenThatCoversIt) {
+  const Manifest target = *set_channel(2)->get_manifest();
+  for (const std::string prefix : {"/paid/owned", "/paid"}) {
+    token_prefix = prefix;
+    client.presenter.set_credentials(credentials);
+    credentials->request_renewal();
+    run_for(1s);
+    send_all_requests({"/paid/owned/next"});
+    EXPECT_EQ(replies.has_bytes(as_byte_span(target.name)), prefix == "/paid");
+    EXPECT_EQ(replies.has_bytes(target.content_hash), prefix == "/paid");
+  }
+}
+
+TEST_F(RenewalTest, WatcherLosesTheTargetWithANarrowerToken) {
+  set_channel(2);
+  watch_name("/paid/owned/next");
+  ASSERT_TRUE(wait_for_version(2));
+  token_prefix = "/paid/owned";
+  run_for(40s);
+  const RecordPointer target = set_channel(3);
+  run_for(10s);
+  EXPECT_FALSE(replies.has_bytes(target->get_manifest()->content_hash));
   ASSERT_TRUE(error);
   EXPECT_EQ(error->code, ErrorCode::kNotEntitled);
 }

@@ -46,7 +46,7 @@ class EntitlementLibraryTest : public testing::Test {
   std::filesystem::path issuer_key_path;
 };
 
-// The idle connection of a Client keeps them.
+// The closing connection of a Client keeps them.
 TEST(TokenRenewerTest, CredentialsStartNoRenewalAfterTheirFetch) {
   EventLoop loop;
   const std::shared_ptr<Credentials> credentials = TokenRenewer(loop, {}).get_credentials();
@@ -91,6 +91,17 @@ TEST_F(EntitlementLibraryTest, FetchesOfOneClientEachPresentTheirToken) {
     options.get_token = [&](const std::string& key) { return issuer.issue_token(prefix, key, 1h); };
     EXPECT_EQ(Fetch(client, options).wait_for_outcome().status, Status::kOk);
   }
+}
+
+TEST_F(EntitlementLibraryTest, FetchDoesNotInheritTheTokenOfAnEarlierFetch) {
+  const studio::TokenIssuer issuer(issuer_key_path);
+  const Client client;
+  Options options = make_options();
+  options.mode = Mode::kInspect;
+  options.get_token = [&](const std::string& key) { return issuer.issue_token("/paid", key, 1h); };
+  ASSERT_EQ(Fetch(client, options).wait_for_outcome().status, Status::kOk);
+  options.get_token = nullptr;
+  EXPECT_EQ(Fetch(client, options).wait_for_outcome().status, Status::kNotEntitled);
 }
 
 TEST_F(EntitlementLibraryTest, CApiIssuesAndPresentsAToken) {

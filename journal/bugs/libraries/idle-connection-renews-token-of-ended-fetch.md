@@ -10,4 +10,4 @@ The fetch now removes its handler before the connection becomes idle. The test o
 The same review had two smaller finds:
 
 - A `get_token` that threw anything but a `std::exception` aborted the process. It is now a failed renewal (`RefusalNamesTheFailureOfTheLoginService`).
-- A fetch whose `get_token` fails succeeds on the idle connection of an entitled fetch, until that token expires. The process has held that token, so the manual states this, and the code is unchanged.
+- A fetch whose `get_token` fails succeeds on the idle connection of an entitled fetch, until that token expires. That was [fixed later](client-serves-fetch-without-token.md).
