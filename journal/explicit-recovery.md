@@ -1,5 +1,7 @@
 # A restore of all origins ends with a command
 
+[Durable reports](durable-reports.md) and [one record per name](recovery-plan.md) have since replaced the reports in memory and parts of the plan.
+
 ## Problem
 
 Restored origins caught up by themselves, and routers offered them every record that they lacked. An origin then had to guess whether such a record was a true successor of its

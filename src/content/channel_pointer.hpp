@@ -5,6 +5,9 @@
 
 namespace rankcast {
 
+/// The timestamp of a scheduled switch. A voted record with the same sequence number thus supersedes it.
+inline constexpr uint64_t kScheduledSwitchTimestamp = 0;
+
 /// Its NameRecord orders it among the changes of the channel.
 struct ChannelPointer {
   std::string name;

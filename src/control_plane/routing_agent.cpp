@@ -36,7 +36,9 @@ class RoutingAgent::Implementation final : public FaceListener {
                     origins_, make_sender(), queries_),
         record_exchange_(catalog_, neighbors_.get_neighbors(), routes_, make_sender()),
         barrier_(catalog_, routes_, queries_),
-        orphans_(catalog_, routes_, neighbors_.get_neighbors(), barrier_, make_sender()),
+        orphans_(catalog_, routes_, barrier_),
+        reporter_(catalog_, routes_, make_sender()),
+        report_survey_(faces, catalog_, routes_, neighbors_.get_neighbors(), reporter_, make_sender()),
         prover_(routes_, origins_, queries_),
         directory_(catalog_, routes_, queries_, barrier_, prover_),
         directory_service_(
@@ -50,6 +52,8 @@ class RoutingAgent::Implementation final : public FaceListener {
             },
             catalog_.get_access_policy()) {
     faces.add_listener(*this);
+    if (is_router())
+      catalog_.set_logged_record_handler(std::bind_front(&RecordReporter::add_logged_record, &reporter_));
   }
 
   void handle_face_up(TimePoint /*now*/, FaceId face_id) override {
@@ -66,6 +70,8 @@ class RoutingAgent::Implementation final : public FaceListener {
     peer_group_.remove_neighbor(face_id);
     record_exchange_.remove_neighbor(face_id);
     replicator_.remove_neighbor(face_id);
+    reporter_.remove_neighbor(face_id);
+    report_survey_.remove_neighbor(face_id);
     invalidate_neighbors();
   }
 
@@ -140,26 +146,26 @@ class RoutingAgent::Implementation final : public FaceListener {
       replicator_.add_checkpoint(face_id, *checkpoint);
     } else if (const auto* subscription = std::get_if<CatalogSubscription>(&message)) {
       replicator_.add_subscription(face_id, *subscription);
+      report_survey_.handle_subscription(now, face_id, *subscription);
     } else if (const auto* delta = std::get_if<CatalogDelta>(&message)) {
       replicator_.apply_delta(now, face_id, *delta);
     } else if (auto* query = std::get_if<CatalogQuery>(&message)) {
       handle_query(face_id, std::move(*query));
     } else if (auto* answer = std::get_if<CatalogAnswer>(&message)) {
       if (queries_.handle_answer(*answer)) dispatch_answer(*answer);
+    } else if (const auto* report_request = std::get_if<ReportRequest>(&message)) {
+      report_survey_.handle_request(now, face_id, *report_request);
+    } else if (const auto* report_reply = std::get_if<ReportReply>(&message)) {
+      report_survey_.handle_reply(now, face_id, *report_reply);
     } else {
-      handle_report(std::make_shared<const NameRecord>(std::move(std::get<NameRecord>(message))));
+      handle_report(face_id, std::make_shared<const NameRecord>(std::move(std::get<NameRecord>(message))));
     }
   }
 
-  void handle_report(const RecordPointer& record) {
-    if (catalog_.get_records(record->get_name()).covers_record(*record)) return;
-    if (!catalog_.get_trust_store().verify_record(*record, RecordStage::kCommitted)) {
-      ++invalid_message_count_;
-    } else if (is_router()) {
-      orphans_.forward_report(record);
-    } else {
-      delegate_->handle_reported_record(record);
-    }
+  void handle_report(FaceId face_id, const RecordPointer& record) {
+    const RecordReporter::ReportResult result = reporter_.handle_report(face_id, record);
+    if (result == RecordReporter::ReportResult::kInvalid) ++invalid_message_count_;
+    if (result == RecordReporter::ReportResult::kNew) delegate_->handle_reported_record(record);
   }
 
   void dispatch_answer(const CatalogAnswer& answer) {
@@ -237,7 +243,6 @@ class RoutingAgent::Implementation final : public FaceListener {
     const bool have_routes_changed = routes_.update_routes(now);
     peer_group_.update_members();
     if (have_routes_changed) directory_.handle_routes_changed(now);
-    if (is_router()) orphans_.report_records();
     deadline_ = std::min({neighbor_deadline_, neighbors_.log_handshake_errors(now),
                           origin_log_ ? origin_log_->poll(now) : kNoDeadline, replicator_.poll(now),
                           queries_.poll(now)});
@@ -246,6 +251,7 @@ class RoutingAgent::Implementation final : public FaceListener {
         rankcast::has_loaded_read_quorum(catalog_, routes_))
       catalog_.remove_unlogged_names();
     if (is_router()) deadline_ = std::min(deadline_, orphans_.drop_lost_records(now));
+    deadline_ = std::min({deadline_, report_survey_.poll(now), reporter_.poll(now)});
 
     // From here on, callbacks can call schedule_poll().
     for (const NodeRevocation& revocation : trust_.take_received_revocations())
@@ -324,6 +330,8 @@ class RoutingAgent::Implementation final : public FaceListener {
   RecordExchange record_exchange_;
   ReadBarrier barrier_;
   OrphanedRecords orphans_;
+  RecordReporter reporter_;
+  ReportSurvey report_survey_;
   DenialProver prover_;
   NameDirectory directory_;
   DirectoryService directory_service_;
@@ -384,6 +392,28 @@ void RoutingAgent::add_stored_records(std::span<const NameRecord> records) {
   for (const NameRecord& record : records)
     implementation_->catalog_.add_unlogged_record(record, Catalog::SignatureCheck::kDone);
   implementation_->schedule_poll();
+}
+
+void RoutingAgent::add_saved_heads(std::vector<NameRecord> records) {
+  for (NameRecord& record : records)
+    implementation_->reporter_.add_logged_record(std::make_shared<const NameRecord>(std::move(record)));
+}
+
+const RecordHeads& RoutingAgent::get_logged_heads() const {
+  return implementation_->reporter_.get_logged_heads();
+}
+
+const RecordHeads& RoutingAgent::get_received_heads() const {
+  return implementation_->reporter_.get_received_heads();
+}
+
+void RoutingAgent::start_report_survey(TimePoint now) {
+  implementation_->report_survey_.start_survey(now);
+  implementation_->schedule_poll();
+}
+
+const ReportSurveyStatus& RoutingAgent::get_report_survey_status() const {
+  return implementation_->report_survey_.get_status();
 }
 
 std::vector<NodeId> RoutingAgent::list_remote_origins() const {

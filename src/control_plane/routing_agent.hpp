@@ -9,6 +9,7 @@
 #include "face/face_table.hpp"
 #include "names/directory_messages.hpp"
 #include "names/read_barrier.hpp"
+#include "names/report_survey.hpp"
 #include "routing/peer_group.hpp"
 
 namespace rankcast {
@@ -30,7 +31,7 @@ class RoutingDelegate {
   /// repeat.
   virtual void handle_record(TimePoint /*now*/, const RecordPointer& /*record*/) {}
 
-  /// A router has reported a record with a trusted signature that the catalog lacks; see OrphanedRecords.
+  /// RoutingAgent::get_received_heads() has a new record, whose keys need not be trusted.
   virtual void handle_reported_record(const RecordPointer& /*record*/) {}
 
   /// A publisher has sent a request to this origin. `send_result` may run later, while the agent exists. The
@@ -83,6 +84,17 @@ class RoutingAgent {
 
   /// Adds the records of an earlier run, whose signatures the caller has checked.
   void add_stored_records(std::span<const NameRecord> records);
+
+  /// Takes what get_logged_heads() has returned in an earlier run. Call it before the first poll().
+  void add_saved_heads(std::vector<NameRecord> records);
+
+  /// See RecordReporter. Only a router has logged heads.
+  [[nodiscard]] const RecordHeads& get_logged_heads() const;
+  [[nodiscard]] const RecordHeads& get_received_heads() const;
+
+  /// See ReportSurvey.
+  void start_report_survey(TimePoint now);
+  [[nodiscard]] const ReportSurveyStatus& get_report_survey_status() const;
 
   /// Returns whether the log of any reachable origin is incomplete.
   [[nodiscard]] bool has_loading_logs() const;

@@ -21,6 +21,7 @@ struct SessionLimits {
 
 inline constexpr SessionLimits kAnonymousLimits{size_t{16} << 10, size_t{128} << 10, size_t{16} << 10};
 inline constexpr SessionLimits kAuthenticatedLimits{size_t{192} << 10, size_t{64} << 20, 3840};
-inline constexpr SessionParameters kAuthenticatedParameters{.max_open_interests = 8192};
+inline constexpr SessionParameters kAuthenticatedParameters{.max_open_interests = 8192,
+                                                            .accepts_report_request = true};
 
 }  // namespace rankcast

@@ -17,7 +17,10 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       rollout_(faces, routing_.get_catalog(), store, disk_cache, load_meter, prefetch_service_),
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
-  if (options.state_directory) revoked_node_writer_.emplace(*options.state_directory);
+  if (options.state_directory) {
+    head_file_.emplace(*options.state_directory, options.faces.identity->get_root_key(), routing_);
+    revoked_node_writer_.emplace(*options.state_directory);
+  }
   const RetentionClassifier classify_key = [this](const GenerationKey& key) {
     const auto [owner, successor] = routing_.get_peer_group().find_holders(key);
     if (owner == nullptr) return RetentionClass::kOwner;
@@ -40,6 +43,7 @@ TimePoint Forwarder::poll(TimePoint now) {
     disk_cache_->erase_next_slot();
   }
   if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
+  if (head_file_) deadline = std::min(deadline, head_file_->poll(now));
   if (revoked_node_writer_) deadline = std::min(deadline, revoked_node_writer_->poll(now));
   local_fetcher_.dispatch_replies(now);
   deadline = std::min({deadline, rollout_.poll(now), prefetch_service_.poll(now)});

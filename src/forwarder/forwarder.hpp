@@ -5,6 +5,7 @@
 #include "forwarder/miss_pipeline.hpp"
 #include "forwarder/prefetch_service.hpp"
 #include "forwarder/record_file.hpp"
+#include "forwarder/record_head_file.hpp"
 #include "forwarder/reverifier.hpp"
 #include "forwarder/revocation_tracker.hpp"
 #include "forwarder/revoked_node_files.hpp"
@@ -59,6 +60,7 @@ class Forwarder final : private RoutingDelegate {
   RolloutMonitor rollout_;
   RevocationTracker revocations_;
   std::optional<RecordFile> record_file_;
+  std::optional<RecordHeadFile> head_file_;
   std::optional<RevokedNodeWriter> revoked_node_writer_;
   bool has_started_ = false;
 };

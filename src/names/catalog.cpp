@@ -146,6 +146,7 @@ void Catalog::store_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck c
   entries.push_back({origin_id, entry});
   ++entry_count_;
   if (entry.ballot) return;
+  if (handle_logged_record_) handle_logged_record_(entry.record);
   add_record(name, entry.record);
   ++revision_;
 }
@@ -258,7 +259,6 @@ std::vector<std::string> Catalog::list_channels(const std::string& target_name) 
 std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const NodeId> origin_ids) const {
   std::vector<RecordPointer> records;
   for (const auto& [name, state] : names_) {
-    // A disk cache can outlive its network, whose names must not enter a new one.
     if (state.entries.empty()) continue;
     for (const RecordPointer& record : state.records.get_records()) {
       const auto has_record = [&](const StoredEntry& stored) {
@@ -268,6 +268,14 @@ std::vector<RecordPointer> Catalog::list_records_missing_from(std::span<const No
     }
   }
   return records;
+}
+
+bool Catalog::has_logged_record(std::string_view name, std::span<const NodeId> origin_ids,
+                                const std::function<bool(const NameRecord&)>& predicate) const {
+  return std::ranges::any_of(get_name(name).entries, [&](const StoredEntry& stored) {
+    return !stored.entry.ballot && std::ranges::count(origin_ids, stored.origin_id) > 0 &&
+           predicate(*stored.entry.record);
+  });
 }
 
 std::optional<uint64_t> Catalog::find_record_version(NodeId origin_id, std::string_view name) const {

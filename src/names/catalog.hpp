@@ -78,6 +78,11 @@ class Catalog {
   /// already has is not verified again. Returns false if the origin has not signed an entry of that version.
   bool add_entry(NodeId origin_id, CatalogEntry entry, SignatureCheck check = SignatureCheck::kRequired);
 
+  /// `handle_record` runs for each committed record that a log brings, also if it does not become current.
+  void set_logged_record_handler(std::function<void(const RecordPointer&)> handle_record) {
+    handle_logged_record_ = std::move(handle_record);
+  }
+
   /// Adds a committed record that no log has brought. No origin has checked it, so its key must be trusted.
   /// A trusted manifest in the record of an untrusted key gets the sequence number 0.
   void add_unlogged_record(const NameRecord& record, SignatureCheck check = SignatureCheck::kRequired);
@@ -121,6 +126,11 @@ class Catalog {
   /// Returns the current records that none of `origin_ids` has in its log.
   [[nodiscard]] std::vector<RecordPointer> list_records_missing_from(
       std::span<const NodeId> origin_ids) const;
+
+  /// Returns whether the log of any of `origin_ids` has a committed record of `name` that satisfies
+  /// `predicate`.
+  [[nodiscard]] bool has_logged_record(std::string_view name, std::span<const NodeId> origin_ids,
+                                       const std::function<bool(const NameRecord&)>& predicate) const;
 
   /// If `record` is current, replaces it by the records that the logs of `origin_ids` have for its name.
   void drop_record(const NameRecord& record, std::span<const NodeId> origin_ids);
@@ -231,6 +241,7 @@ class Catalog {
   std::set<std::pair<std::string, std::string_view>> channels_by_target_;
   std::map<NodeId, Log> logs_;
   VoterSet voters_;
+  std::function<void(const RecordPointer&)> handle_logged_record_;
   std::set<std::string> changed_names_;
   std::set<ContentId> revocation_candidates_;
   size_t entry_count_ = 0;

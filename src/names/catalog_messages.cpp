@@ -8,6 +8,9 @@ namespace {
 
 constexpr uint8_t kRoutingVersion = 2;
 
+/// Holds a node's name and its address.
+constexpr size_t kMaxRouterLabelBytes = 160;
+
 /// The type of a key that is a NameRange, and is followed by CatalogQuery::page_records.
 constexpr uint64_t kPageKeyType = std::variant_size_v<CatalogKey>;
 
@@ -166,6 +169,19 @@ void write_body(ByteWriter& writer, const IdentityChange& change) {
   write_certified_signature(writer, change.signer);
 }
 
+void write_body(ByteWriter& writer, const ReportRequest& request) {
+  write_node_id(writer, request.origin_id);
+  writer.write_varint(request.serial_number);
+  write_list(writer, request.log_origin_ids, write_node_id);
+}
+
+void write_body(ByteWriter& writer, const ReportReply& reply) {
+  write_node_id(writer, reply.origin_id);
+  writer.write_varint(reply.serial_number);
+  write_flag(writer, reply.is_final);
+  write_router_names(writer, reply.router_names);
+}
+
 constexpr auto kWriteBody = [](ByteWriter& writer, const auto& body) { write_body(writer, body); };
 
 std::optional<RoutingMessage> read_message(ByteReader& reader) {
@@ -202,12 +218,30 @@ std::optional<RoutingMessage> read_message(ByteReader& reader) {
       return read_node_revocation(reader);
     case 15:
       return IdentityChange{read_certified_signature(reader)};
+    case 16:
+      return ReportRequest{read_node_id(reader), reader.read_varint(),
+                           read_list(reader, kMaxOriginCount, read_node_id)};
+    case 17:
+      return ReportReply{read_node_id(reader), reader.read_varint(), read_flag(reader),
+                         read_router_names(reader)};
     default:
       return std::nullopt;
   }
 }
 
 }  // namespace
+
+void write_router_names(ByteWriter& writer, const std::vector<std::string>& names) {
+  write_list(writer, names, [](ByteWriter& output, const std::string& name) { output.write_string(name); });
+}
+
+std::vector<std::string> read_router_names(ByteReader& reader) {
+  return read_list(reader, kMaxReportedRouterNames, [](ByteReader& input) {
+    std::string name = read_printable_text(input);
+    if (name.size() > kMaxRouterLabelBytes) input.set_invalid();
+    return name;
+  });
+}
 
 Bytes make_signed_bytes(const CatalogEntry& entry) {
   return encode_for_signing("rankcast entry", entry, write_entry);

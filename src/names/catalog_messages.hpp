@@ -113,12 +113,35 @@ struct RecordPage {
   bool operator==(const RecordPage&) const = default;
 };
 
-/// A NameRecord by itself goes from a router to its neighboring origins if no reachable origin has it.
+/// Asks every router for the records that the logs of `log_origin_ids` lack. See ReportSurvey.
+struct ReportRequest {
+  NodeId origin_id{};
+  uint64_t serial_number = 0;
+  std::vector<NodeId> log_origin_ids;
+  bool operator==(const ReportRequest&) const = default;
+};
+
+inline constexpr size_t kMaxReportedRouterNames = 32;
+
+/// Unless it is final, it shows progress, and names the routers that have not reported yet. The final one
+/// follows all reports, and names the routers that were not heard. The empty name stands for the sender.
+struct ReportReply {
+  NodeId origin_id{};
+  uint64_t serial_number = 0;
+  bool is_final = false;
+  std::vector<std::string> router_names;
+  bool operator==(const ReportReply&) const = default;
+};
+
+void write_router_names(ByteWriter& writer, const std::vector<std::string>& names);
+std::vector<std::string> read_router_names(ByteReader& reader);
+
+/// A NameRecord by itself is a report; see RecordReporter.
 /// The index of an alternative is its type on the wire.
 using RoutingMessage =
     std::variant<RouteUpdate, CatalogSubscription, CatalogDelta, CatalogQuery, CatalogAnswer, NameRecord,
                  PeerAnnouncement, RecordSummary, RecordRequest, RecordPage, OriginCredential, SequenceProof,
-                 LogCheckpoint, RootChange, NodeRevocation, IdentityChange>;
+                 LogCheckpoint, RootChange, NodeRevocation, IdentityChange, ReportRequest, ReportReply>;
 using RoutingMessageSender = std::function<void(FaceId, const RoutingMessage&)>;
 
 /// Each returns what the message's signature covers.

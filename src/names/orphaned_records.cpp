@@ -10,38 +10,14 @@ constexpr Duration kEpochReadInterval = 2s;
 
 }  // namespace
 
-void OrphanedRecords::report_records() {
-  if (routes_->list_remote_origins() == reported_origin_ids_) return;
-  reported_origin_ids_.clear();
-  forwarded_records_.clear();
-  if (!is_catalog_synchronized(*catalog_, *routes_)) return;
-  reported_origin_ids_ = routes_->list_remote_origins();
-  for (const RecordPointer& record : catalog_->list_records_missing_from(reported_origin_ids_))
-    forward_report(record);
-}
-
-void OrphanedRecords::forward_report(const RecordPointer& record) {
-  if (forwarded_records_[record->get_name()].add_record(record)) send_to_origins(*record);
-}
-
-void OrphanedRecords::send_to_origins(const NameRecord& record) const {
-  bool has_origin_neighbor = false;
-  for (const auto& [face_id, neighbor] : *neighbors_) {
-    if (neighbor.role != Role::kOrigin) continue;
-    has_origin_neighbor = true;
-    send_message_(face_id, record);
-  }
-  if (const std::vector<NodeId> origin_ids = routes_->list_remote_origins();
-      !has_origin_neighbor && !origin_ids.empty())
-    send_message_(routes_->get_route(origin_ids.front()).next_hops.front(), record);
-}
-
 TimePoint OrphanedRecords::drop_lost_records(TimePoint now) {
-  if (reported_origin_ids_ == read_origin_ids_ && now < next_read_time_) return next_read_time_;
+  std::vector<NodeId> origin_ids = routes_->list_remote_origins();
+  if (origin_ids == read_origin_ids_ && now < next_read_time_) return next_read_time_;
   read_origin_ids_.clear();
   next_read_time_ = kNoDeadline;
-  if (reported_origin_ids_.empty() || !has_loaded_read_quorum(*catalog_, *routes_)) return kNoDeadline;
-  read_origin_ids_ = reported_origin_ids_;
+  if (!is_catalog_synchronized(*catalog_, *routes_) || !has_loaded_read_quorum(*catalog_, *routes_))
+    return kNoDeadline;
+  read_origin_ids_ = std::move(origin_ids);
   std::vector<RecordPointer> records = catalog_->list_records_missing_from(read_origin_ids_);
   if (records.empty()) return kNoDeadline;
   next_read_time_ = now + kEpochReadInterval;

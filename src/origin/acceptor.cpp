@@ -151,8 +151,14 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Accept
 Acceptor::Decision Acceptor::apply_request(const std::string& name, const CommitRequest& request) {
   if (const Result<> trust = verify_record(name, request.record, RecordStage::kCommitted); !trust)
     return make_refusal(trust.error());
-  if (!routing_->get_catalog().get_records(name).covers_record(request.record))
-    RANKCAST_RETURN_IF_ERROR(promise_ballot(name, request.ballot));
+  // A recovery outnumbers the record without following it, and stores its records before its epoch starts.
+  const RecordSet& records = routing_->get_catalog().get_records(name);
+  const bool is_in_history =
+      records.covers_record(request.record) &&
+      (records.find_current_record()->signature == request.record.signature ||
+       (membership_->check_current() &&
+        get_epoch(request.ballot.round) >= get_epoch(membership_->get_initial_round())));
+  if (!is_in_history) RANKCAST_RETURN_IF_ERROR(promise_ballot(name, request.ballot));
   delegate_->store_record(std::make_shared<const NameRecord>(request.record));
   return [this, name, sequence_number = request.record.sequence_number] {
     return has_announced(name, [&](const CatalogEntry& entry) {
@@ -169,6 +175,7 @@ Acceptor::Decision Acceptor::promise_ballot(const std::string& name, const Ballo
   }
   const Ballot lowest_ballot{.round = std::max(membership_->get_initial_round(), evicted_round_) + 1};
   Ballot& promised_ballot = promised_ballots_.try_emplace(name, lowest_ballot).first->second;
+  promised_ballot = std::max(promised_ballot, Ballot{.round = membership_->get_initial_round() + 1});
   if (ballot < promised_ballot) return make_outdated_refusal(promised_ballot.round);
   promised_ballot = ballot;
   membership_->reserve_round(ballot.round);

@@ -73,9 +73,8 @@ void Inventory::add_record(const RecordPointer& record) {
     // An upload can be a copy of withdrawn content whose record, or also whose tombstone, this origin has
     // missed.
     std::vector<Entry*> uploads = list_entries(record->get_name());
-    std::erase_if(uploads, [&](const Entry* other) {
-      return other->record || delegate_->is_content_reserved(*other->manifest, record.get());
-    });
+    std::erase_if(
+        uploads, [&](const Entry* other) { return other->record || retain_content(*other, *record, false); });
     apply_removals(plan_removals(uploads));
   }
   write_record(record, is_complete);
@@ -123,7 +122,7 @@ void Inventory::remove_superseded(const NameRecord& record) {
     spdlog::info("unpublished {}", to_string(other->get_reference()));
     Entry& entry = *entries_.at(other->get_reference());
     // A record of an untrusted key keeps its position in the history, but deletes no content.
-    if (is_trusted(record) && !delegate_->is_content_reserved(*entry.manifest, nullptr)) {
+    if (is_trusted(record) && !retain_content(entry, record, true)) {
       removed_entries.push_back(&entry);
     } else {
       entry.record = entry.held_record = nullptr;
@@ -132,6 +131,30 @@ void Inventory::remove_superseded(const NameRecord& record) {
   }
   std::ranges::copy(list_unsupported_aliases(removed_entries), std::back_inserter(removed_entries));
   apply_removals(plan_removals(removed_entries));
+}
+
+bool Inventory::retain_content(const Entry& entry, const NameRecord& record, bool is_durable) {
+  if (delegate_->is_content_reserved(*entry.manifest, is_durable ? nullptr : &record) ||
+      (is_loss_marker(record, entry.manifest->timestamp) && has_files(entry.manifest->content_id)))
+    return true;
+  if (deferred_removals_) deferred_removals_->insert(get_reference(*entry.manifest));
+  return deferred_removals_.has_value();
+}
+
+void Inventory::set_removals_deferred(bool is_deferred) {
+  if (is_deferred && !deferred_removals_) deferred_removals_.emplace();
+  if (is_deferred || !deferred_removals_) return;
+  const std::set<ContentReference> references = std::move(*deferred_removals_);
+  deferred_removals_.reset();
+  std::vector<Entry*> uploads;
+  for (const ContentReference& reference : references) {
+    const auto found = entries_.find(reference);
+    if (found != entries_.end() && !found->second->record &&
+        !delegate_->is_content_reserved(*found->second->manifest, nullptr))
+      uploads.push_back(found->second.get());
+  }
+  std::ranges::copy(list_unsupported_aliases(uploads), std::back_inserter(uploads));
+  if (!uploads.empty()) apply_removals(plan_removals(uploads));
 }
 
 // Such an alias is not listed, so no unpublish would remove it. Its publisher has no confirmation yet, and
@@ -147,7 +170,8 @@ std::vector<Inventory::Entry*> Inventory::list_unsupported_aliases(
   std::vector<Entry*> aliases;
   for (const Entry* removed_entry : removed_entries) {
     for (Entry* entry : list_entries(removed_entry->manifest->content_id)) {
-      if (is_uncommitted_alias(*entry) && !has_generations(*entry->manifest, keeps_data))
+      if (is_uncommitted_alias(*entry) && std::ranges::count(removed_entries, entry) == 0 &&
+          std::ranges::count(aliases, entry) == 0 && !has_generations(*entry->manifest, keeps_data))
         aliases.push_back(entry);
     }
   }

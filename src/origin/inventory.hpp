@@ -65,6 +65,10 @@ class Inventory {
   /// Records that a transfer has verified and synced `generations`.
   void mark_complete(const ContentId& content_id, const GenerationSet& generations);
 
+  /// While this is set, a record removes no content, but leaves it as an upload. A recovery can still give
+  /// that content another name. The removals follow at the end.
+  void set_removals_deferred(bool is_deferred);
+
   /// Frees the space of a transfer that a disk error has ended, unless its files may be needed as a copy.
   void discard_incomplete_content(const ContentId& content_id);
 
@@ -139,6 +143,9 @@ class Inventory {
   void announce_record(const RecordPointer& record, bool is_held);
   void remove_superseded(const NameRecord& record);
 
+  /// Returns whether `record`, which is trusted, leaves the content of `entry` as an upload.
+  bool retain_content(const Entry& entry, const NameRecord& record, bool is_durable);
+
   /// Returns the uncommitted aliases whose generations no other entry keeps after the removal.
   [[nodiscard]] std::vector<Entry*> list_unsupported_aliases(
       const std::vector<Entry*>& removed_entries) const;
@@ -171,6 +178,7 @@ class Inventory {
   std::set<ContentId> contents_to_erase_;
   std::set<ContentId> damaged_contents_;
   std::set<ContentId> stalled_contents_;
+  std::optional<std::set<ContentReference>> deferred_removals_;  ///< Set while removals are deferred.
 };
 
 }  // namespace rankcast

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "content/migrated_records.hpp"
+#include "origin_protocol/recovery_messages.hpp"
 
 namespace rankcast {
 namespace {
 
 constexpr Duration kCatchUpRetryInterval = 250ms;
+constexpr Duration kLostChangeCheckInterval = 1s;
 
 /// Rounds are reserved in blocks, so that most promises need no disk write.
 constexpr uint64_t kRoundBlockSize = 1024;
@@ -21,13 +23,20 @@ MemberId get_member_id(const OriginReport& report) {
 
 }  // namespace
 
+bool has_name_record(const StoreRecords& loaded) {
+  return std::ranges::any_of(loaded.records, [](const LoadedRecord& item) {
+    return std::holds_alternative<CommittedRecord>(item.record) || std::holds_alternative<Vote>(item.record);
+  });
+}
+
 Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& store,
                        const StoreRecords& loaded, RoutingAgent& routing, RecordWriter& writer,
-                       std::function<void()> adopt_votes)
+                       LostChanges& lost_changes, std::function<void()> adopt_votes)
     : node_id_(node_id),
       fingerprint_(store.get_record_files().get_fingerprint()),
       routing_(&routing),
       writer_(&writer),
+      lost_changes_(&lost_changes),
       adopt_votes_(std::move(adopt_votes)),
       witness_proof_(store.get_record_files().get_witness_proof()),
       is_new_store_(loaded.lost_files.empty()) {
@@ -41,6 +50,12 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
   if (record_.fingerprint && (record_.fingerprint != fingerprint_ || !loaded.lost_files.empty())) {
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
+  }
+  // Empty replacements that have once run together say nothing about a backup that is restored beside them.
+  if (record_.fingerprint && !has_name_record(loaded) && !may_have_lost_changes()) {
+    record_.fingerprint.reset();
+    is_original_store_ = false;
+    is_new_store_ = true;
   }
   const MemberId member_id{load_big_endian(fingerprint_.data(), sizeof(MemberId))};
   if (record_.member_ids.empty() || record_.member_ids.front() != member_id) record_.member_ids = {member_id};
@@ -67,7 +82,7 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
   // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that
   // frees it.
   if (phase_ == Phase::kStoringLogs &&
-      !(record_.fingerprint ? writer_->has_untried_writes() : writer_->has_pending_writes())) {
+      (record_.fingerprint ? !writer_->has_untried_writes() : writer_->has_only_pending_history())) {
     phase_ = Phase::kStoringMembership;
     writer_->remove_lost_files();
     record_.fingerprint = fingerprint_;
@@ -82,7 +97,10 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
     spdlog::info("caught up; voting as one of {} origins", record_.origin_count);
     deadline = now;
   }
-  if (phase_ == Phase::kCurrent) advance_replicated_version();
+  if (phase_ == Phase::kCurrent) {
+    advance_replicated_version();
+    deadline = std::min(deadline, outnumber_lost_changes(now, unix_time));
+  }
   VoterStatus status = get_status();
   status.unix_time = unix_time;
   status.replicated_version = status.state == VoterState::kIntact && witness_proof_ == WitnessProof::kComplete
@@ -205,17 +223,71 @@ void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> re
   // An original store shows that not all have been restored, although it is damaged or counts as replaced.
   if (intact_count == 0 && (is_original_store_ ? writer_->get_lost_file_count() > 0 && is_history_reported_
                                                : has_voted_record())) {
-    needs_recovery_ = true;
-    wait_reason_ = "no origin has an intact store; run `rankcast recover-history`";
-    if (!had_to_recover) spdlog::warn("the origin serves, but accepts no change: {}", wait_reason_);
+    require_recovery(had_to_recover, "no origin has an intact store");
     return;
   }
   for (const OriginReport& report : reports)
     record_.max_round = std::max(record_.max_round, report.status.max_round);
   const size_t store_count = std::max(origin_count, previous_origin_count_);
-  if (count_reliable_stores(store_count) >= get_read_quorum(store_count) || !has_history(reports) ||
-      skip_to_new_epoch(now, reports, unix_time))
+  if (count_reliable_stores(store_count) >= get_read_quorum(store_count) || !has_history(reports)) {
     store_logs(origin_count);
+    return;
+  }
+  if (const std::optional<std::string> name = find_overruled_name()) {
+    require_recovery(had_to_recover, fmt::format("a router has a change of {} that no store has", *name));
+  } else if (!lost_changes_->wait_for_reports()) {
+    wait_reason_ = "too few stores are intact, so it waits for the reports of the routers";
+  } else if (skip_to_new_epoch(now, reports, unix_time)) {
+    store_logs(origin_count);
+  }
+}
+
+void Membership::require_recovery(bool is_logged, std::string reason) {
+  needs_recovery_ = true;
+  wait_reason_ = std::move(reason) + "; run `rankcast recover-history`";
+  if (!is_logged) spdlog::warn("the origin serves, but accepts no change: {}", wait_reason_);
+}
+
+std::optional<std::string> Membership::find_overruled_name() {
+  const bool has_epochs = has_voted_record();
+  for (const RecordPointer& record : lost_changes_->list_records()) {
+    // A new name of an earlier epoch was lost before that epoch started.
+    if (routing_->get_catalog().get_records(record->get_name()).find_current_record() ||
+        (has_epochs && get_epoch(record->sequence_number) >= get_epoch(record_.max_round)))
+      return record->get_name();
+  }
+  return std::nullopt;
+}
+
+TimePoint Membership::outnumber_lost_changes(TimePoint now, uint64_t unix_time) {
+  if (checked_lost_revision_ == lost_changes_->get_revision()) return kNoDeadline;
+  if (now < next_lost_check_time_) return next_lost_check_time_;
+  next_lost_check_time_ = now + kLostChangeCheckInterval;
+  std::vector<RecordPointer> records = lost_changes_->list_records();
+  checked_lost_revision_ = lost_changes_->get_revision();
+  const auto is_harmless = [this](const RecordPointer& record) {
+    return get_epoch(record->sequence_number) < get_epoch(record_.max_round) ||
+           get_epoch(record->sequence_number) >= kMaxEpoch || !lost_changes_->is_lost(*record) ||
+           !routing_->get_catalog().get_records(record->get_name()).find_current_record();
+  };
+  if (std::ranges::all_of(records, is_harmless)) return kNoDeadline;
+  routing_->read_logs(now, [=, this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
+    if (!has_read_quorum(reports)) {
+      if (is_last) checked_lost_revision_ = 0;
+      return is_last;
+    }
+    // No epoch is used before its second has passed; see skip_to_new_epoch().
+    const uint64_t clock_epoch =
+        std::max<uint64_t>(get_median_time(reports).value_or(unix_time) / 1'000'000, 1) - 1;
+    for (const RecordPointer& record : records) {
+      if (is_harmless(record)) continue;
+      spdlog::warn("a router has a change of {} that no store has; see `rankcast recover-history --dry-run`",
+                   record->get_name());
+      start_epoch(std::max(get_epoch(record->sequence_number) + 1, clock_epoch), record_.origin_count);
+    }
+    return true;
+  });
+  return now;
 }
 
 bool Membership::skip_to_new_epoch(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time) {
@@ -252,9 +324,9 @@ bool Membership::has_outdated_count(std::span<const OriginReport> reports) const
 }
 
 bool Membership::has_voted_record() const {
-  return is_history_reported_ ||
-         std::ranges::any_of(routing_->get_catalog().list_records(),
-                             [](const RecordPointer& record) { return !is_migrated(*record); });
+  const std::vector<RecordPointer> records = routing_->get_catalog().list_records();
+  return (records.empty() && is_history_reported_) ||
+         std::ranges::any_of(records, [](const RecordPointer& record) { return !is_migrated(*record); });
 }
 
 bool Membership::is_unproven(const OriginReport& report) const {

@@ -2,16 +2,20 @@
 // See docs/name-history.md.
 #pragma once
 
-#include "control_plane/routing_agent.hpp"
+#include "origin/lost_changes.hpp"
 #include "origin/record_writer.hpp"
 
 namespace rankcast {
+
+/// Returns whether the store has a committed record or a vote.
+bool has_name_record(const StoreRecords& loaded);
 
 class Membership {
  public:
   /// `adopt_votes` must start to write every pending vote of the catalog.
   Membership(NodeId node_id, uint16_t configured_count, const Store& store, const StoreRecords& loaded,
-             RoutingAgent& routing, RecordWriter& writer, std::function<void()> adopt_votes);
+             RoutingAgent& routing, RecordWriter& writer, LostChanges& lost_changes,
+             std::function<void()> adopt_votes);
 
   /// Call it after RoutingAgent::poll(). It reports `unix_time` to other origins. Returns the next deadline.
   TimePoint poll(TimePoint now, uint64_t unix_time);
@@ -30,9 +34,10 @@ class Membership {
   /// Returns whether any origin may ever have caught up with too few reliable stores, which raises the epoch.
   [[nodiscard]] bool may_have_lost_changes() const { return get_epoch(record_.max_round) > 0; }
 
-  /// Returns whether no store is intact, so that only start_epoch() can end the catch-up.
+  /// Returns whether no store is intact, or all lack a change of a router, so that only start_epoch() can end
+  /// the catch-up.
   [[nodiscard]] bool needs_recovery() const { return needs_recovery_ && phase_ == Phase::kReadingLogs; }
-  [[nodiscard]] bool is_store_intact() const { return record_.fingerprint || phase_ != Phase::kReadingLogs; }
+  [[nodiscard]] bool is_store_intact() const { return record_.fingerprint && !needs_recovery(); }
 
   /// A router has a voted record, so the network is not a new one.
   void mark_history_reported() { is_history_reported_ = true; }
@@ -79,6 +84,14 @@ class Membership {
 
   [[nodiscard]] bool has_voted_record() const;
 
+  /// Returns the name of a lost change that a new epoch would overrule, or nullopt.
+  std::optional<std::string> find_overruled_name();
+
+  /// While the origin votes, it outnumbers each lost change that a router serves instead of the name's
+  /// record. Returns the next deadline.
+  TimePoint outnumber_lost_changes(TimePoint now, uint64_t unix_time);
+  void require_recovery(bool is_logged, std::string reason);
+
   /// Raises the epoch to the origins' time. Returns false until that second has passed, so that the next loss
   /// of history gets a higher epoch.
   bool skip_to_new_epoch(TimePoint now, std::span<const OriginReport> reports, uint64_t unix_time);
@@ -95,6 +108,7 @@ class Membership {
   Digest fingerprint_;
   RoutingAgent* routing_;
   RecordWriter* writer_;
+  LostChanges* lost_changes_;
   std::function<void()> adopt_votes_;
   MembershipRecord record_;
   Phase phase_ = Phase::kReadingLogs;
@@ -123,6 +137,8 @@ class Membership {
   std::string wait_reason_ = "it is asking the other origins";
   std::vector<NodeId> read_origin_ids_;  ///< The reachable origins when the last read started.
   TimePoint next_read_time_ = TimePoint::min();
+  uint64_t checked_lost_revision_ = 0;  ///< See LostChanges::get_revision().
+  TimePoint next_lost_check_time_ = TimePoint::min();
   TimePoint discovery_end_time_ = kNoDeadline;
 };
 

@@ -44,16 +44,19 @@ class OriginNode::Implementation final : public RoutingDelegate,
         routing_(faces_, *this, options_.trust_store),
         writer_(store_, records, executor),
         revocations_(records, faces_, routing_, writer_),
+        lost_changes_(routing_, collector_,
+                      has_name_record(records) &&
+                          store_.get_record_files().get_witness_proof() != WitnessProof::kComplete),
         membership_(options_.faces.node_id, options_.origin_count, store_, records, routing_, writer_,
-                    [this] { acceptor_.adopt_pending_votes(); }),
+                    lost_changes_, [this] { acceptor_.adopt_pending_votes(); }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
         inventory_(store_, executor, routing_, writer_, *this),
         gate_(routing_, membership_, inventory_,
               [this](const RecordPointer& record) { store_record(record); }),
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
-        releases_(options_, store_.get_id(), routing_, inventory_, escrow_),
+        releases_(options_, store_.get_id(), routing_, inventory_, escrow_, lost_changes_),
         history_(records, writer_),
-        switches_(options_.faces.node_id, records, routing_, membership_, inventory_, writer_),
+        switches_(options_.faces.node_id, records, routing_, membership_, inventory_, writer_, lost_changes_),
         transfers_(options_, faces_, routing_, inventory_, store_, executor),
         replicator_(options_, routing_, membership_, inventory_, transfers_),
         scrubber_(get_scrub_options(options_),
@@ -62,8 +65,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
         verifier_(std::move(unverified_ids), store_, executor, inventory_, scrubber_),
         uploads_(options_, store_, executor, faces_, routing_.get_catalog(), inventory_, transfers_,
                  replicator_, escrow_),
-        recovery_(store_, executor, faces_, routing_.get_catalog(), membership_, writer_, inventory_, escrow_,
-                  switches_, [this](const RecordPointer& record) { store_record(record); }),
+        recovery_(store_, executor, faces_, routing_, collector_, membership_, writer_, inventory_, escrow_,
+                  switches_, history_, [this](const RecordPointer& record) { store_record(record); }),
         publish_service_(store_, executor, faces_, membership_, inventory_, uploads_, revocations_, history_,
                          switches_, recovery_),
         server_(faces_, executor, *this, cache_) {
@@ -85,8 +88,13 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_reported_record(const RecordPointer& record) override {
+    lost_changes_.handle_report(*record);
+    const Catalog& catalog = routing_.get_catalog();
+    if (!catalog.get_trust_store().is_key_trusted(record->get_ordering_key(), record->get_name()) ||
+        catalog.get_records(record->get_name()).covers_record(*record))
+      return;
     releases_.take_published_key(*record);
-    recovery_.add_reported_record(record);
+    membership_.mark_history_reported();
   }
 
   void handle_node_revoked(const NodeRevocation& revocation) override { writer_.write_record(revocation); }
@@ -218,6 +226,8 @@ class OriginNode::Implementation final : public RoutingDelegate,
   SurveyRelay surveys_{faces_};
   RecordWriter writer_;
   RevocationStore revocations_;
+  ReportCollector collector_{routing_};
+  LostChanges lost_changes_;
   Membership membership_;
   Acceptor acceptor_;
   Inventory inventory_;
@@ -279,7 +289,8 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
       std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now, unix_time),
                 node.gate_.poll(now), node.releases_.poll(now), node.switches_.poll(now)});
   node.remove_restored_orphans();
-  const TimePoint recovery_deadline = node.recovery_.poll(now, unix_time);
+  const TimePoint recovery_deadline =
+      std::min({node.recovery_.poll(now, unix_time), node.collector_.poll(now)});
   node.publish_service_.start_pending_purges();
   return std::min({deadline, recovery_deadline, node.uploads_.poll(now), node.verifier_.poll(now),
                    node.scrubber_.poll(now), node.replicator_.poll(now), node.transfers_.poll(now),
@@ -304,6 +315,8 @@ void OriginNode::set_trust_store(TrustStore trust_store) {
   implementation_->options_.trust_store = trust_store;
   implementation_->routing_.set_trust_store(std::move(trust_store));
   implementation_->inventory_.update_announcements();
+  for (const RecordPointer& record : implementation_->routing_.get_received_heads().list_records())
+    implementation_->handle_reported_record(record);
 }
 
 void OriginNode::set_identity(const IdentityPointer& identity) {

@@ -142,6 +142,12 @@ bool RecordWriter::is_durable(const Record& record) const {
   return records_.contains(file_name) && !pending_writes_.contains(file_name);
 }
 
+bool RecordWriter::has_only_pending_history() const {
+  return std::ranges::all_of(pending_writes_, [this](const auto& write) {
+    return std::holds_alternative<HistoryRecord>(records_.at(write.first));
+  });
+}
+
 bool RecordWriter::has_only_pending_uploads() const {
   return std::ranges::all_of(pending_writes_, [this](const auto& write) {
     return std::holds_alternative<UploadRecord>(records_.at(write.first));

@@ -29,7 +29,9 @@ class RecordWriter {
 
   /// Returns whether the last write_record() with this file name has succeeded.
   [[nodiscard]] bool is_durable(const Record& record) const;
-  [[nodiscard]] bool has_pending_writes() const { return !pending_writes_.empty(); }
+
+  /// Returns whether every record other than a HistoryRecord, which no vote needs, is durable.
+  [[nodiscard]] bool has_only_pending_history() const;
 
   /// Returns whether every record other than an UploadRecord is durable.
   [[nodiscard]] bool has_only_pending_uploads() const;

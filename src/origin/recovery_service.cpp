@@ -1,5 +1,7 @@
 #include "origin/recovery_service.hpp"
 
+#include <fmt/ranges.h>
+
 #include "content/migrated_records.hpp"
 #include "origin/upload_service.hpp"
 
@@ -9,21 +11,16 @@ namespace {
 /// Keeps a page far below the backlog limit of a session.
 constexpr size_t kMaxPageNameCount = 2048;
 
-}  // namespace
+/// How many records of a channel, the current one included, a recovery can pass to find a target with
+/// content.
+constexpr size_t kMaxChannelHistoryRowCount = 8;
+constexpr Duration kRecoveryProgressInterval = 500ms;
 
-void RecoveryService::add_reported_record(const RecordPointer& record) {
-  if (is_migrated(*record) || catalog_->get_records(record->get_name()).covers_record(*record)) return;
-  RecordSet& records = reported_records_[record->get_name()];
-  const Manifest* manifest = record->get_manifest();
-  if (manifest != nullptr && !records.covers_record(*record) && !has_completed_upload(*manifest) &&
-      inventory_->has_files(manifest->content_id))
-    copies_.add_manifest({record, manifest});
-  records.add_record(record);
-  membership_->mark_history_reported();
-}
+}  // namespace
 
 void RecoveryService::handle_query(FaceId face_id, const RecoveryQuery& query) {
   pending_queries_[face_id] = query.after_name;
+  if (query.after_name.empty()) collector_->request_survey();
   if (!query.is_dry_run) command_face_ids_.insert(face_id);
   if (!query.is_dry_run && query.after_name.empty())
     last_command_id_ = faces_->find_face(face_id)->remote_node_id;
@@ -37,18 +34,36 @@ void RecoveryService::handle_face_down(FaceId face_id) {
   membership_->set_catch_up_paused(!command_face_ids_.empty());
 }
 
-void RecoveryService::store_records(FaceId face_id, const RecoveredRecords& request) {
-  for (const NameRecord& record : request.records) {
-    if (const Result<> trust = catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted);
-        !trust) {
-      send_store_result(*faces_, face_id, store_id_, trust);
-      return;
-    }
-    store_record_(std::make_shared<const NameRecord>(record));
+// The records of a later command would outnumber each change of the earlier one's epoch.
+Result<> RecoveryService::check_last_command(FaceId face_id) const {
+  if (last_command_id_ && last_command_id_ != faces_->find_face(face_id)->remote_node_id)
+    return make_error(ErrorCode::kUnavailable, "another recover-history has started since this one");
+  return {};
+}
+
+Result<> RecoveryService::check_records(FaceId face_id, const RecoveredRecords& request) const {
+  RANKCAST_RETURN_IF_ERROR(check_last_command(face_id));
+  for (const auto& [record, replaced_number] : request.records) {
+    RANKCAST_RETURN_IF_ERROR(catalog_->get_trust_store().verify_record(record, RecordStage::kCommitted));
+    // The record itself can have arrived in the log of another origin.
+    const uint64_t current_number = catalog_->get_records(record.get_name()).get_sequence_number();
+    if (current_number > replaced_number && current_number != record.sequence_number)
+      return make_error(ErrorCode::kUnavailable, "{} has changed since the command read it",
+                        record.get_name());
   }
+  return {};
+}
+
+void RecoveryService::store_records(FaceId face_id, const RecoveredRecords& request) {
+  if (const Result<> result = check_records(face_id, request); !result) {
+    send_store_result(*faces_, face_id, store_id_, result);
+    return;
+  }
+  for (const RecoveredRecord& recovered : request.records)
+    store_record_(std::make_shared<const NameRecord>(recovered.record));
   writer_->run_after_writes([this, face_id, records = request.records] {
-    const auto is_durable = [this](const NameRecord& record) {
-      return writer_->is_durable(CommittedRecord{record});
+    const auto is_durable = [this](const RecoveredRecord& recovered) {
+      return writer_->is_durable(CommittedRecord{recovered.record});
     };
     send_store_result(
         *faces_, face_id, store_id_,
@@ -71,9 +86,7 @@ Result<> RecoveryService::check_epoch_start(FaceId face_id, const EpochStart& re
   if (!catalog_->get_trust_store().has_key(request.publisher_key) ||
       !is_signature_valid(request.publisher_key, make_signed_bytes(request), request.signature))
     return make_error(ErrorCode::kUntrusted, "the first --key is not in the origin's trust");
-  // The records of a later command would outnumber each change of this epoch.
-  if (last_command_id_ && last_command_id_ != faces_->find_face(face_id)->remote_node_id)
-    return make_error(ErrorCode::kUnavailable, "another recover-history has started since this one");
+  RANKCAST_RETURN_IF_ERROR(check_last_command(face_id));
   for (const RecordPointer& record : catalog_->list_records()) {
     if (!is_migrated(*record) && is_trusted(*record) && get_epoch(record->sequence_number) < request.epoch) {
       return make_error(ErrorCode::kUnavailable,
@@ -84,6 +97,7 @@ Result<> RecoveryService::check_epoch_start(FaceId face_id, const EpochStart& re
 }
 
 TimePoint RecoveryService::poll(TimePoint now, uint64_t unix_time) {
+  inventory_->set_removals_deferred(!command_face_ids_.empty() || membership_->needs_recovery());
   const TimePoint deadline = copies_.poll(now);
   std::erase_if(pending_epochs_, [this](const auto& item) {
     if (!membership_->check_current() || !membership_->is_round_durable(item.second * kSlotsPerEpoch))
@@ -93,46 +107,87 @@ TimePoint RecoveryService::poll(TimePoint now, uint64_t unix_time) {
   });
   // A page must show the result of an epoch that is starting.
   if (!pending_queries_.empty() && pending_epochs_.empty() && copies_.is_idle() &&
-      !membership_->get_status().is_discovering) {
-    for (const auto& [face_id, after_name] : std::exchange(pending_queries_, {}))
-      send_page(face_id, after_name, unix_time);
+      collector_->is_finished()) {
+    std::erase_if(pending_queries_,
+                  [&](const auto& item) { return send_page(item.first, item.second, unix_time); });
+    if (!copies_.is_idle()) return now;
   }
-  return deadline;
+  return std::min(deadline, send_progress(now));
 }
 
-void RecoveryService::send_page(FaceId face_id, const std::string& after_name, uint64_t unix_time) {
+TimePoint RecoveryService::send_progress(TimePoint now) {
+  if (pending_queries_.empty()) return kNoDeadline;
+  if (now < next_progress_time_) return next_progress_time_;
+  std::string reason = "verifying content files";
+  if (!collector_->is_finished()) {
+    reason = collector_->get_router_names().empty()
+                 ? "waiting for the reports of the routers"
+                 : fmt::format("waiting for the reports of {}; stop any router that makes no progress",
+                               fmt::join(collector_->get_router_names(), ", "));
+  }
+  for (const auto& [face_id, after_name] : pending_queries_) {
+    send_publish_message(
+        *faces_, face_id,
+        UploadProgress{store_id_, 0, collector_->get_step_count() + copies_.get_step_count()});
+    send_publish_message(*faces_, face_id, PublishDeferral{reason});
+  }
+  return next_progress_time_ = now + kRecoveryProgressInterval;
+}
+
+bool RecoveryService::send_page(FaceId face_id, const std::string& after_name, uint64_t unix_time) {
   std::set<std::string> names;
   for (const std::string* name = catalog_->find_next_name("/", after_name);
        name != nullptr && names.size() <= kMaxPageNameCount; name = catalog_->find_next_name("/", *name))
     names.insert(*name);
-  for (auto item = reported_records_.upper_bound(after_name); item != reported_records_.end(); ++item)
+  const RecordHeads::NameMap& reported_names = reports_->get_names();
+  for (auto item = reported_names.upper_bound(after_name);
+       item != reported_names.end() && names.size() <= 2 * kMaxPageNameCount + 1; ++item)
     names.insert(item->first);
   const VoterStatus status = membership_->get_status();
   RecoveryPage page{.is_store_intact = membership_->is_store_intact(),
                     .origin_count = status.origin_count,
                     .epoch = get_epoch(status.max_round),
-                    .unix_time = unix_time};
+                    .unix_time = unix_time,
+                    .unheard_router_names = collector_->get_router_names()};
   if (names.size() > kMaxPageNameCount) {
     names.erase(std::next(names.begin(), kMaxPageNameCount), names.end());
     page.last_name = *names.rbegin();
   }
-  for (const std::string& name : names) {
-    for (const RecordPointer& record : catalog_->get_records(name).get_records())
-      send_row(face_id, RecordSource::kStore, *record);
-    if (const RecordPointer record = switches_->find_switch(name))
-      send_row(face_id, RecordSource::kSwitch, *record);
-    if (const auto reported = reported_records_.find(name); reported != reported_records_.end())
-      send_row(face_id, RecordSource::kRouter, *reported->second.find_current_record());
-  }
+  std::vector<RecoveryRow> rows;
+  for (const std::string& name : names) add_rows(name, rows);
+  if (!copies_.is_idle()) return false;
+  for (const RecoveryRow& row : rows) send_publish_message(*faces_, face_id, row);
   send_publish_message(*faces_, face_id, page);
   send_store_result(*faces_, face_id, store_id_, {});
+  return true;
 }
 
-void RecoveryService::send_row(FaceId face_id, RecordSource source, const NameRecord& record) {
+void RecoveryService::add_rows(const std::string& name, std::vector<RecoveryRow>& rows) {
+  const RecordSet& records = catalog_->get_records(name);
+  for (const RecordPointer& record : records.get_records()) add_row(RecordSource::kStore, *record, rows);
+  if (const RecordPointer record = switches_->find_switch(name))
+    add_row(RecordSource::kSwitch, *record, rows);
+  if (const std::optional<Vote> vote = catalog_->find_pending_vote(name))
+    add_row(RecordSource::kVote, vote->proposal, rows);
+  const RecordPointer current = records.find_current_record();
+  for (const RecordPointer& record : reports_->find_records(name)) {
+    if (!current || !includes_change(*current, *record)) add_row(RecordSource::kRouter, *record, rows);
+  }
+  if (records.find_channel_pointer() == nullptr) return;
+  const std::vector<NameRecord> history = history_->list_records(name);
+  for (const NameRecord& record :
+       std::span(history).last(std::min(history.size(), kMaxChannelHistoryRowCount)))
+    add_row(RecordSource::kChannelHistory, record, rows);
+}
+
+void RecoveryService::add_row(RecordSource source, const NameRecord& record, std::vector<RecoveryRow>& rows) {
+  RecoveryRow& row = rows.emplace_back(RecoveryRow{source, record, is_trusted(record)});
   const Manifest* manifest = record.get_manifest();
-  send_publish_message(
-      *faces_, face_id,
-      RecoveryRow{source, record, is_trusted(record), manifest != nullptr && has_content(*manifest)});
+  if (manifest == nullptr || source == RecordSource::kVote) return;
+  if (row.is_trusted && !has_completed_upload(*manifest) && inventory_->has_files(manifest->content_id))
+    copies_.add_manifest(std::make_shared<const Manifest>(*manifest));
+  row.has_content = has_data(*manifest) && (source == RecordSource::kStore || !manifest->is_embargoed() ||
+                                            escrow_->find_key(*manifest));
 }
 
 bool RecoveryService::is_trusted(const NameRecord& record) const {
@@ -148,10 +203,9 @@ bool RecoveryService::has_completed_upload(const Manifest& manifest) const {
          inventory_->has_generations(manifest, &Inventory::Entry::is_complete);
 }
 
-bool RecoveryService::has_content(const Manifest& manifest) const {
-  const bool has_data = has_completed_upload(manifest) ||
-                        (copies_.is_verified(manifest) && inventory_->has_files(manifest.content_id));
-  return has_data && (!manifest.is_embargoed() || escrow_->find_key(manifest));
+bool RecoveryService::has_data(const Manifest& manifest) const {
+  return has_completed_upload(manifest) ||
+         (copies_.is_verified(manifest) && inventory_->has_files(manifest.content_id));
 }
 
 }  // namespace rankcast

@@ -65,10 +65,11 @@ void ReleaseScheduler::start_read(TimePoint now) {
   next_read_time_ = now + (is_imminent ? kFinalSamplingInterval : kEmbargoScanInterval);
   const std::optional<uint64_t> agreed_time =
       clocks_.get_agreed_time(now, own_time, routing_->list_remote_origins().size() + 1);
-  routing_->read_logs(now, [this, now, agreed_time](TimePoint report_time,
-                                                    std::span<const OriginReport> reports, bool is_last) {
+  const bool has_reports = lost_changes_->wait_for_reports_of_snapshot();
+  routing_->read_logs(now, [this, now, agreed_time, has_reports](
+                               TimePoint report_time, std::span<const OriginReport> reports, bool is_last) {
     clocks_.add_samples(report_time, now, reports);
-    if (agreed_time >= next_release_time_ && has_read_quorum(reports)) {
+    if (has_reports && agreed_time >= next_release_time_ && has_read_quorum(reports)) {
       for (const RecordPointer& record : list_embargoed_records())
         inventory_->add_record(attach_key_if_due(record, *agreed_time));
     }
@@ -91,12 +92,18 @@ std::vector<RecordPointer> ReleaseScheduler::list_embargoed_records() const {
 }
 
 uint64_t ReleaseScheduler::get_release_time(const Manifest& manifest) const {
-  const uint64_t release_time = manifest.embargo->release_time.value_or(UINT64_MAX);
-  const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name);
-  if (!pending || release_time == kImmediateRelease) return release_time;
-  const Manifest* proposed = pending->proposal.get_manifest();
-  if (proposed == nullptr || !proposed->embargo) return UINT64_MAX;
-  return std::max(release_time, proposed->embargo->release_time.value_or(UINT64_MAX));
+  uint64_t release_time = manifest.embargo->release_time.value_or(UINT64_MAX);
+  if (release_time == kImmediateRelease) return release_time;
+  const auto wait_for_record = [&](const NameRecord& record) {
+    const Manifest* later = record.has_content(manifest.content_id) ? record.get_manifest() : nullptr;
+    release_time = std::max(release_time, later != nullptr && later->embargo
+                                              ? later->embargo->release_time.value_or(UINT64_MAX)
+                                              : UINT64_MAX);
+  };
+  if (const std::optional<Vote> pending = routing_->get_catalog().find_pending_vote(manifest.name))
+    wait_for_record(pending->proposal);
+  for (const RecordPointer& record : lost_changes_->find_records(manifest.name)) wait_for_record(*record);
+  return release_time;
 }
 
 RecordPointer ReleaseScheduler::attach_key_if_due(const RecordPointer& record, uint64_t unix_time) const {

@@ -4,6 +4,7 @@
 #include "origin/clock_quorum.hpp"
 #include "origin/inventory.hpp"
 #include "origin/key_escrow.hpp"
+#include "origin/lost_changes.hpp"
 #include "origin/origin_options.hpp"
 
 namespace rankcast {
@@ -11,8 +12,13 @@ namespace rankcast {
 class ReleaseScheduler {
  public:
   ReleaseScheduler(const OriginOptions& options, const StoreId& store_id, RoutingAgent& routing,
-                   Inventory& inventory, KeyEscrow& escrow)
-      : options_(&options), routing_(&routing), inventory_(&inventory), escrow_(&escrow), clocks_(store_id) {}
+                   Inventory& inventory, KeyEscrow& escrow, LostChanges& lost_changes)
+      : options_(&options),
+        routing_(&routing),
+        inventory_(&inventory),
+        escrow_(&escrow),
+        lost_changes_(&lost_changes),
+        clocks_(store_id) {}
 
   /// Takes a committed record, and returns the one to store: it has the key if the release is immediate, or
   /// if an earlier record of the publication has it.
@@ -31,7 +37,7 @@ class ReleaseScheduler {
   [[nodiscard]] std::vector<RecordPointer> list_embargoed_records() const;
 
   /// Returns UINT64_MAX if there is none. An unfinished vote may be chosen already, so a scheduled release
-  /// also waits for the release time of that vote, which an unpublish lacks.
+  /// also waits for the release time of that vote, which an unpublish lacks, and for that of any lost change.
   [[nodiscard]] uint64_t get_release_time(const Manifest& manifest) const;
 
   /// Returns `record` with its key if trusted keys have set its release time to at most `unix_time`.
@@ -45,6 +51,7 @@ class ReleaseScheduler {
   RoutingAgent* routing_;
   Inventory* inventory_;
   KeyEscrow* escrow_;
+  LostChanges* lost_changes_;
   ClockQuorum clocks_;
   std::set<std::string> embargoed_names_;
   uint64_t next_release_time_ = UINT64_MAX;

@@ -7,10 +7,11 @@
 namespace rankcast {
 
 TimePoint ReportedCopyVerifier::poll(TimePoint now) {
-  for (; !pending_manifests_.empty(); pending_manifests_.pop_front(), verifier_.reset()) {
+  for (; !pending_manifests_.empty();
+       pending_manifests_.pop_front(), step_count_ = get_step_count() + 1, verifier_.reset()) {
     const std::shared_ptr<const Manifest>& manifest = pending_manifests_.front();
     if (!verifier_) {
-      spdlog::info("verifying the files of {}, which a router has reported", manifest->name);
+      spdlog::info("verifying the files of {} for a recovery", manifest->name);
       verifier_ = std::make_unique<CopyVerifier>(*store_, *executor_, kScrubQueue, manifest,
                                                  manifest->get_generations());
     }

@@ -24,13 +24,15 @@ bool follows_own_record(const NameRecord& record, const RecordSet& records) {
 }  // namespace
 
 SwitchScheduler::SwitchScheduler(NodeId node_id, const StoreRecords& loaded, RoutingAgent& routing,
-                                 const Membership& membership, Inventory& inventory, RecordWriter& writer)
+                                 const Membership& membership, Inventory& inventory, RecordWriter& writer,
+                                 LostChanges& lost_changes)
     : node_id_(node_id),
       routing_(&routing),
       catalog_(&routing.get_catalog()),
       membership_(&membership),
       inventory_(&inventory),
-      writer_(&writer) {
+      writer_(&writer),
+      lost_changes_(&lost_changes) {
   for (const LoadedRecord& loaded_record : loaded.records) {
     if (const auto* scheduled = std::get_if<SwitchRecord>(&loaded_record.record))
       switches_[scheduled->record.get_name()] = {std::make_shared<const NameRecord>(scheduled->record),
@@ -156,12 +158,12 @@ void SwitchScheduler::announce_due_switches(TimePoint now) {
       if (get_due_number(name) != 0) due_names_.push_back(name);
     }
   }
-  if (due_names_.empty()) return;
+  if (!lost_changes_->wait_for_reports_of_snapshot() || due_names_.empty()) return;
   const std::vector<OriginReport> reports =
       routing_->list_log_reports(membership_->get_status().origin_count);
   for (const std::string& name : due_names_) {
     const auto found = switches_.find(name);
-    if (found == switches_.end()) continue;
+    if (found == switches_.end() || !lost_changes_->find_records(name).empty()) continue;
     const Switch& scheduled = found->second;
     const auto reservation_count = std::ranges::count_if(reports, [&](const OriginReport& report) {
       const auto unanswered = scheduled.unanswered_times.find(report.origin_id);

@@ -16,7 +16,8 @@ class SwitchScheduler {
   using ResultHandler = std::function<void(const Result<>&)>;
 
   SwitchScheduler(NodeId node_id, const StoreRecords& loaded, RoutingAgent& routing,
-                  const Membership& membership, Inventory& inventory, RecordWriter& writer);
+                  const Membership& membership, Inventory& inventory, RecordWriter& writer,
+                  LostChanges& lost_changes);
 
   /// Takes a publisher's `record`, which has a channel pointer. `handle_result` gets success once the switch
   /// is durable, and the reachable origins have had the time to store it too.
@@ -79,6 +80,7 @@ class SwitchScheduler {
   const Membership* membership_;
   Inventory* inventory_;
   RecordWriter* writer_;
+  LostChanges* lost_changes_;
   std::map<std::string, Switch> switches_;
   std::vector<PendingConfirmation> confirmations_;
   std::vector<std::string> due_names_;

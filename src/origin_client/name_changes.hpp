@@ -57,9 +57,6 @@ NameChangeRequest make_channel_request(const std::string& channel_name, const Co
 NameChangeRequest make_switch_cancellation_request(const std::string& channel_name, uint64_t timestamp,
                                                    const PrivateKey& private_key);
 
-/// The timestamp of a scheduled switch. A voted record with the same sequence number thus supersedes it.
-inline constexpr uint64_t kScheduledSwitchTimestamp = 0;
-
 /// Returns the record that follows `records`, which are the result of make_switch_cancellation_request().
 NameRecord make_scheduled_switch(const RecordSet& records, const ContentReference& target,
                                  const RecordSet& target_records, const PrivateKey& private_key);

@@ -6,7 +6,35 @@ RecoveryNode::RecoveryNode(RecoveryOptions options)
     : options_(std::move(options)),
       faces_(options_.faces),
       origins_(faces_, options_.origins),
-      routing_(faces_, *this, {}) {}
+      routing_(faces_, *this, {}) {
+  faces_.add_listener(*this);
+}
+
+void RecoveryNode::handle_face_down(TimePoint /*now*/, FaceId face_id) {
+  const auto sessions = origins_.get_sessions();
+  const auto session = std::ranges::find(sessions, face_id, &OriginSession::face_id);
+  if (result_ || session == sessions.end()) return;
+  has_lost_session_ = true;
+  result_ =
+      make_error(ErrorCode::kUnavailable,
+                 "cannot recover the history: the session with origin {} has ended\n  it is safe to run the "
+                 "same command again",
+                 session->label);
+  faces_.close_all_faces();
+}
+
+Error RecoveryNode::describe_failure() const {
+  const bool has_silent_origin =
+      std::ranges::any_of(origins_.get_sessions(), [](const OriginSession& session) {
+        return !session.has_ended() && session.face.state != FaceState::kUp;
+      });
+  return {origins_.get_failure_code(),
+          fmt::format("cannot recover the history: not every origin has confirmed{}\n  {}",
+                      origins_.format_statuses(),
+                      has_silent_origin && options_.allows_missing_origins
+                          ? "run the command again without the --origin of each origin that does not respond"
+                          : "it is safe to run the same command again")};
+}
 
 TimePoint RecoveryNode::poll(TimePoint now, DatagramSink& sink) {
   if (result_) return faces_.poll(now, sink);
@@ -19,10 +47,7 @@ TimePoint RecoveryNode::poll(TimePoint now, DatagramSink& sink) {
   } else if (now >= origins_.get_progress_time() + options_.timeout ||
              std::ranges::any_of(sessions,
                                  [](const auto& session) { return session.replies.rejection.has_value(); })) {
-    result_ = make_error(origins_.get_failure_code(),
-                         "cannot recover the history: not every origin has confirmed{}\n  it is safe to run "
-                         "the same command again",
-                         origins_.format_statuses());
+    result_ = tl::unexpected(describe_failure());
   }
   if (result_) faces_.close_all_faces();
   return std::min(deadline, faces_.poll(now, sink));
@@ -51,6 +76,8 @@ std::string RecoveryNode::collect_rows() {
   std::string after_name;
   for (const OriginSession& session : origins_.get_sessions()) {
     for (const RecoveryRow& row : session.replies.recovery_rows) evidence_.add_row(row);
+    const std::vector<std::string>& router_names = session.replies.recovery_page.unheard_router_names;
+    unheard_router_names_.insert(router_names.begin(), router_names.end());
     const std::string& last_name = session.replies.recovery_page.last_name;
     if (!last_name.empty() && (after_name.empty() || last_name < after_name)) after_name = last_name;
   }
@@ -102,6 +129,15 @@ Result<> RecoveryNode::prepare_requests() {
   plan_ = std::move(*plan);
   // Only a vote may add a record now. Empty stores could import nothing but the tombstones of absent names.
   if (is_voting) plan_ = RecoveryPlan{.epoch = epoch, .lost_records = plan_->lost_records};
+  if (!plan_->overruled_records.empty() && !options_.is_dry_run && !options_.skips_untrusted_changes) {
+    const NameRecord& record = *plan_->overruled_records.front();
+    return make_error(
+        ErrorCode::kUntrusted,
+        "a router has a later change of {}, but no origin trusts its key {}\n  add that key to the "
+        "origins' trust and to --key, or undo such changes with --skip-untrusted-changes",
+        record.get_name(), format_hex(record.get_ordering_key().bytes));
+  }
+  options_.handle_plan(*plan_);
   for (const NameRecord& record : plan_->switches) requests_.emplace_back(ScheduledSwitch{record});
   queue_records(plan_->channel_records);
   queue_records(plan_->other_records);
@@ -121,7 +157,7 @@ Result<> RecoveryNode::check_no_missing_record(uint64_t min_epoch) const {
       record->get_name());
 }
 
-void RecoveryNode::queue_records(std::span<const NameRecord> records) {
+void RecoveryNode::queue_records(std::span<const RecoveredRecord> records) {
   while (!records.empty()) {
     const auto batch = records.first(std::min(records.size(), kMaxRecoveredRecordCount));
     requests_.emplace_back(RecoveredRecords{{batch.begin(), batch.end()}});

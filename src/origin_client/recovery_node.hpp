@@ -14,11 +14,15 @@ struct RecoveryOptions {
   std::vector<OriginEndpoint> origins;
   std::vector<PrivateKey> private_keys;  ///< At least one.
   bool is_dry_run = false;
-  bool allows_missing_origins = false;  ///< Then a majority suffices.
-  Duration timeout = 60s;               ///< The longest time without progress.
+  bool allows_missing_origins = false;   ///< Then a majority suffices.
+  bool skips_untrusted_changes = false;  ///< Allows RecoveryPlan::overruled_records.
+  Duration timeout = 60s;                ///< The longest time without progress.
+
+  /// Runs before the first write, also in a dry run.
+  std::function<void(const RecoveryPlan&)> handle_plan = [](const RecoveryPlan& /*plan*/) {};
 };
 
-class RecoveryNode final : public Node, private RoutingDelegate {
+class RecoveryNode final : public Node, private RoutingDelegate, private FaceListener {
  public:
   explicit RecoveryNode(RecoveryOptions options);
 
@@ -33,7 +37,18 @@ class RecoveryNode final : public Node, private RoutingDelegate {
   }
   [[nodiscard]] const OriginSessions& get_origins() const { return origins_; }
 
+  /// Returns whether the operation has failed because a session has ended. The origin can have restarted or
+  /// caught up since, so the plan is void, and a new node must read the records again.
+  [[nodiscard]] bool has_lost_session() const { return has_lost_session_; }
+  [[nodiscard]] const RecoveryEvidence& get_evidence() const { return evidence_; }
+  [[nodiscard]] const std::set<std::string>& get_unheard_router_names() const {
+    return unheard_router_names_;
+  }
+
  private:
+  void handle_face_down(TimePoint now, FaceId face_id) override;
+  [[nodiscard]] Error describe_failure() const;
+
   /// Runs when every origin has confirmed the last request.
   void advance_recovery(TimePoint now);
 
@@ -41,7 +56,7 @@ class RecoveryNode final : public Node, private RoutingDelegate {
   std::string collect_rows();
   [[nodiscard]] Result<> prepare_requests();
   [[nodiscard]] Result<> check_no_missing_record(uint64_t min_epoch) const;
-  void queue_records(std::span<const NameRecord> records);
+  void queue_records(std::span<const RecoveredRecord> records);
 
   RecoveryOptions options_;
   FaceTable faces_;
@@ -50,7 +65,9 @@ class RecoveryNode final : public Node, private RoutingDelegate {
   RecoveryEvidence evidence_;
   std::optional<RecoveryPlan> plan_;
   std::deque<PublishMessage> requests_;
+  std::set<std::string> unheard_router_names_;
   bool has_started_ = false;
+  bool has_lost_session_ = false;
   std::optional<Result<std::optional<RecoveryPlan>>> result_;
 };
 

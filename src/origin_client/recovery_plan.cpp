@@ -1,50 +1,175 @@
 #include "origin_client/recovery_plan.hpp"
 
 #include "content/migrated_records.hpp"
+#include "names/record_heads.hpp"
 
 namespace rankcast {
 namespace {
-
-std::optional<ContentReference> get_channel_target(const RecordPointer& record) {
-  const ChannelPointer* pointer = record ? record->get_channel_pointer() : nullptr;
-  return pointer != nullptr ? std::optional(pointer->target) : std::nullopt;
-}
 
 std::optional<uint64_t> find_release_time(const NameRecord& record) {
   const Manifest* manifest = record.get_manifest();
   return manifest != nullptr && manifest->is_embargoed() ? manifest->get_scheduled_time() : std::nullopt;
 }
 
-bool has_withdrawn_content(const NameRecord& record) {
-  return std::holds_alternative<Tombstone>(record.change) &&
-         record.get_reference().content_id != kNoContentId;
+/// Returns whether two records of a name have the same publication, channel change or unpublish. Epochs
+/// cannot tell, because a recovery raises them too.
+bool is_same_change(const NameRecord& left, const NameRecord& right) {
+  const ChannelPointer* pointer = left.get_channel_pointer();
+  return left.change.index() == right.change.index() && left.get_reference() == right.get_reference() &&
+         get_change_timestamp(left) == get_change_timestamp(right) &&
+         (pointer == nullptr || pointer->target == right.get_channel_pointer()->target);
 }
+
+enum class TargetState : uint8_t { kPublished, kWithdrawn, kLost };
+
+struct NameState {
+  const NameEvidence* evidence = nullptr;
+
+  /// NameEvidence::list_candidates(), without the routers' loss markers of the record that follows them.
+  std::vector<RecordPointer> records;
+  bool has_loss_marker = false;
+  bool is_signed = false;  ///< False if the latest record is migrated or not trusted, or if nothing is known.
+  bool is_content_lost = false;
+  uint64_t new_number = 0;
+
+  [[nodiscard]] RecordPointer find_latest_record() const {
+    return records.empty() ? nullptr : records.front();
+  }
+  [[nodiscard]] const Manifest* find_manifest() const {
+    return records.empty() ? nullptr : records.front()->get_manifest();
+  }
+
+  /// Returns the latest record or else, for a name without one, its vote or its switch.
+  [[nodiscard]] RecordPointer find_any_record() const {
+    if (!records.empty()) return records.front();
+    const RecordPointer proposal = evidence->proposals.find_current_record();
+    return proposal ? proposal : evidence->switch_records.find_current_record();
+  }
+};
 
 class RecoveryPlanner {
  public:
   RecoveryPlanner(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
                   std::span<const PrivateKey> private_keys)
-      : names_(&evidence.get_names()), unix_time_(unix_time), plan_{.epoch = epoch} {
+      : unix_time_(unix_time), plan_{.epoch = epoch} {
     for (const PrivateKey& private_key : private_keys)
       private_keys_.emplace(derive_public_key(private_key).bytes, private_key);
+    for (const auto& [name, name_evidence] : evidence.get_names()) names_[name] = make_state(name_evidence);
   }
 
   Result<RecoveryPlan> make_plan() && {
-    for (const auto& [name, evidence] : *names_) chosen_records_[name] = evidence.stored_records;
-    // Channels and the parts of a version depend on the outcome of other names.
-    for (const bool is_dependent : {false, true}) {
-      for (const auto& [name, evidence] : *names_) {
-        const RecordPointer record = evidence.reported_records.find_current_record();
-        if (record && is_dependent == (record->get_channel_pointer() != nullptr || parse_alias_owner(name)))
-          RANKCAST_RETURN_IF_ERROR(import_record(evidence, record));
-      }
-    }
-    for (const auto& [name, evidence] : *names_) RANKCAST_RETURN_IF_ERROR(sign_name(name, evidence));
-    order_other_records();
+    mark_lost_contents();
+    for (const auto& [name, state] : names_) RANKCAST_RETURN_IF_ERROR(plan_name(name, state));
     return std::move(plan_);
   }
 
  private:
+  [[nodiscard]] NameState make_state(const NameEvidence& evidence) const {
+    NameState state{.evidence = &evidence, .records = evidence.list_candidates()};
+    const auto is_marked = [&](const RecordPointer& lost) {
+      return is_loss_marker(*state.records.front(), *lost);
+    };
+    while (std::ranges::any_of(state.records, is_marked)) {
+      state.records.erase(state.records.begin());
+      state.has_loss_marker = true;
+    }
+    const RecordPointer record = state.find_any_record();
+    if (!record) return state;
+    state.is_signed = !is_migrated(*record) && evidence.is_trusted(*record);
+    // The slot shows each router that the recovery has seen its report.
+    uint64_t last_number = record->sequence_number;
+    for (const auto& records : {state.records, evidence.reported_records}) {
+      for (const RecordPointer& other : records) {
+        if (std::is_gt(compare_slots(other->sequence_number, last_number)))
+          last_number = other->sequence_number;
+      }
+    }
+    state.new_number = state.is_signed ? (plan_.epoch * kSlotsPerEpoch) + get_slot(last_number + 1)
+                                       : record->sequence_number;
+    return state;
+  }
+
+  /// A version needs its own content and that of its aliases. Its aliases and deltas are lost with it.
+  void mark_lost_contents() {
+    std::vector<std::pair<NameState*, ContentReference>> parts;
+    for (auto& [name, state] : names_) {
+      const Manifest* manifest = state.is_signed ? state.find_manifest() : nullptr;
+      if (manifest == nullptr) continue;
+      state.is_content_lost = !state.evidence->held_content_ids.contains(manifest->content_id);
+      if (const Result<ContentReference> owner = parse_alias_owner(name)) parts.emplace_back(&state, *owner);
+    }
+    for (const auto& [part, owner] : parts) {
+      NameState* version = find_publication(owner);
+      if (version != nullptr && version->is_signed && part->is_content_lost &&
+          part->find_manifest()->is_alias())
+        version->is_content_lost = true;
+    }
+    // See "Rollback deltas" in docs/tree-format.md.
+    std::set<uint64_t> embargoed_timestamps;
+    for (const auto& [name, state] : names_) {
+      if (state.is_content_lost && state.find_manifest()->is_embargoed())
+        embargoed_timestamps.insert({state.find_manifest()->timestamp, state.find_manifest()->timestamp + 2});
+    }
+    for (const auto& [part, owner] : parts) {
+      const NameState* version = find_publication(owner);
+      const Manifest& manifest = *part->find_manifest();
+      const bool is_stored = part->evidence->stored_records.find_manifest(get_reference(manifest)) != nullptr;
+      // A publish commits the aliases first, and its repeat completes it.
+      part->is_content_lost |= (version != nullptr ? version->is_content_lost : !is_stored) ||
+                               (!manifest.is_alias() && embargoed_timestamps.contains(manifest.timestamp));
+    }
+  }
+
+  /// Returns nullptr unless the latest records of the name have that content.
+  NameState* find_publication(const ContentReference& reference) {
+    const auto found = names_.find(reference.name);
+    return found != names_.end() && has_publication(found->second, reference) ? &found->second : nullptr;
+  }
+
+  static bool has_publication(const NameState& state, const ContentReference& reference) {
+    if (state.records.empty()) return false;
+    return is_migrated(*state.records.front())
+               ? state.evidence->stored_records.find_manifest(reference) != nullptr
+               : state.records.front()->has_content(*reference.content_id);
+  }
+
+  [[nodiscard]] TargetState get_target_state(const ChannelPointer& pointer) const {
+    const auto found = names_.find(pointer.target.name);
+    if (found == names_.end() || found->second.records.empty()) return TargetState::kLost;
+    const NameState& target = found->second;
+    const NameRecord& latest = *target.records.front();
+    if (!has_publication(target, pointer.target)) {
+      return latest.sequence_number < pointer.target_sequence_number ? TargetState::kLost
+                                                                     : TargetState::kWithdrawn;
+    }
+    const auto precedes_pointer = [&](const RecordPointer& record) {
+      return is_same_change(*record, latest) &&
+             get_epoch(record->sequence_number) <= get_epoch(pointer.target_sequence_number);
+    };
+    if (std::ranges::none_of(target.records, precedes_pointer)) return TargetState::kWithdrawn;
+    return target.is_content_lost ? TargetState::kLost : TargetState::kPublished;
+  }
+
+  [[nodiscard]] bool has_lost_target(const NameRecord& record) const {
+    const ChannelPointer* pointer = record.get_channel_pointer();
+    return pointer != nullptr && get_target_state(*pointer) == TargetState::kLost;
+  }
+
+  /// Returns the last record of the channel that has not lost its target, if that target is published.
+  [[nodiscard]] RecordPointer find_earlier_pointer(const NameState& state) const {
+    std::vector<RecordPointer> records = state.records;
+    std::ranges::copy_if(
+        state.evidence->channel_history, std::back_inserter(records),
+        [&](const RecordPointer& record) { return supersedes(*state.records.back(), *record); });
+    const auto record = std::ranges::find_if(
+        records, [this](const RecordPointer& other) { return !has_lost_target(*other); });
+    const ChannelPointer* pointer = record == records.end() ? nullptr : (*record)->get_channel_pointer();
+    return pointer != nullptr && state.evidence->is_trusted(**record) &&
+                   get_target_state(*pointer) == TargetState::kPublished
+               ? *record
+               : nullptr;
+  }
+
   /// An origin could forge any record of a key that the operator does not have.
   [[nodiscard]] Result<PrivateKey> find_private_key(const NameRecord& record) const {
     for (const PublicKey& key : {record.get_ordering_key(), record.get_publisher_key()}) {
@@ -56,93 +181,17 @@ class RecoveryPlanner {
     return private_keys_.at(record.get_publisher_key().bytes);
   }
 
-  [[nodiscard]] const RecordSet& get_chosen_records(const std::string& name) const {
-    static const RecordSet kNoRecords;
-    const auto found = chosen_records_.find(name);
-    return found == chosen_records_.end() ? kNoRecords : found->second;
-  }
-
-  [[nodiscard]] bool has_published_target(const ChannelPointer& pointer) const {
-    const RecordSet& records = get_chosen_records(pointer.target.name);
-    return records.find_manifest(pointer.target) && !records.is_republished_after(pointer);
-  }
-
-  [[nodiscard]] bool can_return(const NameEvidence& evidence, const NameRecord& record) const {
-    if (const ChannelPointer* pointer = record.get_channel_pointer()) return has_published_target(*pointer);
-    const Manifest* manifest = record.get_manifest();
-    if (manifest == nullptr || evidence.stored_records.find_manifest(record.get_reference())) return true;
-    const Result<ContentReference> owner = parse_alias_owner(manifest->name);
-    return evidence.held_content_ids.contains(manifest->content_id) &&
-           (owner ? get_chosen_records(owner->name).find_manifest(*owner) != nullptr
-                  : !has_lost_alias(*manifest));
-  }
-
-  /// Returns whether no origin has some of the data that `version` reuses from its bases.
-  [[nodiscard]] bool has_lost_alias(const Manifest& version) const {
-    const std::string prefix = version.name + '/';
-    for (auto item = names_->lower_bound(prefix); item != names_->end() && item->first.starts_with(prefix);
-         ++item) {
-      const auto alias = item->second.reported_records.find_manifest({item->first});
-      if (alias && alias->is_alias() && parse_alias_owner(alias->name) == get_reference(version) &&
-          !item->second.held_content_ids.contains(alias->content_id))
-        return true;
-    }
-    return false;
-  }
-
-  Result<> import_record(const NameEvidence& evidence, const RecordPointer& record) {
-    if (!evidence.trusted_signatures.contains(record->signature) ||
-        evidence.stored_records.covers_record(*record))
-      return {};
-    const Result<PrivateKey> private_key = find_private_key(*record);
-    RANKCAST_RETURN_IF_ERROR(private_key);
-    RecordPointer imported = record;
-    if (!can_return(evidence, *record)) {
-      plan_.lost_records.push_back(record);
-      const bool is_channel_switch = record->get_channel_pointer() != nullptr;
-      if (is_channel_switch && !evidence.stored_records.is_published()) return {};
-      if (!evidence.stored_records.is_published() &&
-          evidence.stored_records.find_channel_pointer() == nullptr)
-        return {};
-      // Only an unpublish can have freed the name for that record.
-      const uint64_t timestamp =
-          std::visit([](const auto& change) { return change.timestamp; }, record->change);
-      imported = std::make_shared<const NameRecord>(sign_name_record(
-          record->sequence_number, make_tombstone({record->get_name()}, timestamp, *private_key),
-          RecordStage::kCommitted, *private_key));
-    }
-    RecordSet& records = chosen_records_[record->get_name()] = {};
-    records.add_record(imported);
-    imported_names_.insert(record->get_name());
-    plan_.imported_records.push_back(imported);
-    return {};
-  }
-
-  /// Returns the sequence number of the name's record after the recovery.
-  [[nodiscard]] uint64_t get_new_number(const std::string& name) const {
-    const RecordPointer record = get_chosen_records(name).find_current_record();
-    const bool is_signed_again =
-        !is_migrated(*record) &&
-        (imported_names_.contains(name) || names_->at(name).trusted_signatures.contains(record->signature));
-    return is_signed_again ? (plan_.epoch * kSlotsPerEpoch) + get_slot(record->sequence_number + 1)
-                           : record->sequence_number;
-  }
-
-  /// Its release would follow at once and for good, although a lost change may have postponed it.
-  [[nodiscard]] bool is_overdue(const NameRecord& record) const {
-    return find_release_time(record).value_or(UINT64_MAX) <= unix_time_;
-  }
-
-  [[nodiscard]] Result<NameRecord> sign_record(const NameRecord& record, uint64_t sequence_number) const {
+  [[nodiscard]] Result<NameRecord> sign_record(const NameRecord& record, uint64_t sequence_number,
+                                               bool keeps_release_time = true) const {
     return find_private_key(record).map([&](const PrivateKey& private_key) {
       NameChange change = record.change;
-      // Any other pointer keeps an earlier epoch than its target, and so stays withdrawn.
-      if (auto* pointer = std::get_if<ChannelPointer>(&change);
-          pointer != nullptr && has_published_target(*pointer)) {
-        pointer->target_sequence_number = get_new_number(pointer->target.name);
+      if (auto* pointer = std::get_if<ChannelPointer>(&change)) {
+        // Any other pointer keeps an earlier epoch than its target, and so stays withdrawn.
+        if (get_target_state(*pointer) == TargetState::kPublished)
+          pointer->target_sequence_number = names_.at(pointer->target.name).new_number;
         *pointer = sign_channel_pointer(*pointer, private_key);
       }
-      if (auto* manifest = std::get_if<Manifest>(&change); manifest != nullptr && is_overdue(record)) {
+      if (auto* manifest = std::get_if<Manifest>(&change); manifest != nullptr && !keeps_release_time) {
         manifest->embargo->release_time.reset();
         *manifest = sign_manifest(*manifest, private_key);
       }
@@ -150,106 +199,94 @@ class RecoveryPlanner {
     });
   }
 
-  /// A repeat of `channel set --at-release` also repeats the channel's record, so a record with the same
-  /// target cancels the switch only after the release. The switch has then been made and reverted, or
-  /// cancelled.
-  [[nodiscard]] RecordPointer find_open_switch(const NameEvidence& evidence,
-                                               const RecordPointer& record) const {
-    const RecordPointer scheduled = evidence.switch_records.find_current_record();
-    const RecordPointer stored = evidence.stored_records.find_current_record();
-    const bool is_open = scheduled && evidence.trusted_signatures.contains(scheduled->signature) &&
-                         !evidence.stored_records.covers_record(*scheduled) &&
-                         has_published_target(*scheduled->get_channel_pointer());
-    if (!is_open) return nullptr;
-    const ContentReference& target = scheduled->get_channel_pointer()->target;
-    const bool is_cancelled =
-        record != stored && (get_channel_target(record) != get_channel_target(stored) ||
-                             record->get_manifest() != nullptr || has_withdrawn_content(*record) ||
-                             !get_chosen_records(target.name).find_manifest(target)->is_embargoed());
-    return is_cancelled ? nullptr : scheduled;
-  }
-
-  /// An origin deletes a content with the last record that names it. A record that replaces a stored manifest
-  /// therefore follows the records that need its content. Those of a cycle stay adjacent.
-  void order_other_records() {
-    for (std::span<NameRecord> pending = plan_.other_records; !pending.empty();) {
-      std::set<ContentId> needed_ids;
-      for (const NameRecord& record : pending) {
-        if (record.get_manifest() != nullptr) needed_ids.insert(record.get_manifest()->content_id);
-      }
-      const auto deferred = std::ranges::stable_partition(pending, [&](const NameRecord& record) {
-        return std::ranges::none_of(
-            names_->at(record.get_name()).stored_records.list_manifests(), [&](const auto& stored) {
-              return !record.has_content(stored->content_id) && needed_ids.contains(stored->content_id);
-            });
-      });
-      if (deferred.size() == pending.size()) return;
-      pending = pending.last(deferred.size());
+  /// Returns the new record of a name that has lost its latest change, or that has only a vote or a switch.
+  [[nodiscard]] Result<NameRecord> sign_replacement(const NameState& state) const {
+    const RecordPointer lost = state.find_any_record();
+    if (const RecordPointer earlier = lost->get_channel_pointer() != nullptr && !state.records.empty()
+                                          ? find_earlier_pointer(state)
+                                          : nullptr) {
+      NameRecord record = *earlier;
+      std::get<ChannelPointer>(record.change).timestamp = unix_time_;
+      return sign_record(record, state.new_number);
     }
+    ContentReference reference{lost->get_name()};
+    if (state.records.empty()) reference.content_id = kNoContentId;
+    return find_private_key(*lost).map([&](const PrivateKey& private_key) {
+      return sign_name_record(state.new_number,
+                              make_tombstone(reference, get_change_timestamp(*lost), private_key),
+                              RecordStage::kCommitted, private_key);
+    });
   }
 
-  Result<> sign_name(const std::string& name, const NameEvidence& evidence) {
-    const RecordPointer record = get_chosen_records(name).find_current_record();
-    if (!record || is_migrated(*record)) return {};
-    const uint64_t sequence_number = get_new_number(name);
-    if (sequence_number == record->sequence_number) {
-      plan_.untrusted_names.push_back(name);
+  Result<NameRecord> sign_latest_record(const NameState& state, bool may_be_postponed) {
+    const RecordPointer record = state.records.front();
+    if (state.has_loss_marker || record != state.evidence->stored_records.find_current_record())
+      plan_.imported_records.push_back(record);
+    const std::optional<uint64_t> release_time = find_release_time(*record);
+    // Its release would follow at once and for good, although a lost change may have postponed it.
+    const bool is_overdue = release_time && (*release_time <= unix_time_ || may_be_postponed);
+    if (release_time) (is_overdue ? plan_.overdue_releases : plan_.scheduled_releases).push_back(record);
+    return sign_record(*record, state.new_number, !is_overdue);
+  }
+
+  Result<> plan_name(const std::string& name, const NameState& state) {
+    const NameEvidence& evidence = *state.evidence;
+    const RecordPointer latest = state.find_latest_record();
+    const auto overruled = std::ranges::find_if(evidence.reported_records, [&](const RecordPointer& record) {
+      return !evidence.is_trusted(*record) && (!latest || supersedes(*record, *latest));
+    });
+    const bool has_untrusted_report = overruled != evidence.reported_records.end();
+    if (!state.is_signed) {
+      if (has_untrusted_report || (latest && !is_migrated(*latest))) plan_.untrusted_names.push_back(name);
       return {};
     }
-    Result<NameRecord> signed_record = sign_record(*record, sequence_number);
-    RANKCAST_RETURN_IF_ERROR(signed_record);
-    const bool is_channel =
-        record->get_channel_pointer() != nullptr && !evidence.stored_records.is_published();
-    (is_channel ? plan_.channel_records : plan_.other_records).push_back(std::move(*signed_record));
-    if (find_release_time(*record))
-      (is_overdue(*record) ? plan_.overdue_releases : plan_.scheduled_releases).push_back(record);
-    if (const RecordPointer scheduled = find_open_switch(evidence, record)) {
-      Result<NameRecord> signed_switch = sign_record(*scheduled, sequence_number + 1);
-      RANKCAST_RETURN_IF_ERROR(signed_switch);
-      plan_.switches.push_back(std::move(*signed_switch));
+    if (has_untrusted_report) plan_.overruled_records.push_back(*overruled);
+    if (latest)
+      std::ranges::move(evidence.list_missed_records(latest), std::back_inserter(plan_.missed_records));
+
+    const bool is_lost = latest && (state.is_content_lost || has_lost_target(*latest));
+    const RecordPointer proposal = evidence.proposals.find_current_record();
+    const bool has_open_vote =
+        proposal && (!latest || is_slot_open(proposal->sequence_number, latest->sequence_number));
+    if (is_lost || has_open_vote) plan_.lost_records.push_back(is_lost ? latest : proposal);
+    Result<NameRecord> record = is_lost || !latest
+                                    ? sign_replacement(state)
+                                    : sign_latest_record(state, has_untrusted_report || has_open_vote);
+    RANKCAST_RETURN_IF_ERROR(record);
+    auto& records = record->get_channel_pointer() != nullptr ? plan_.channel_records : plan_.other_records;
+    records.push_back({std::move(*record), evidence.stored_records.get_sequence_number()});
+    return plan_switch(state, has_untrusted_report);
+  }
+
+  /// Any later change of the channel cancels the switch, whether that change is imported, lost or not
+  /// trusted.
+  Result<> plan_switch(const NameState& state, bool has_untrusted_report) {
+    const NameEvidence& evidence = *state.evidence;
+    const RecordPointer scheduled = evidence.switch_records.find_current_record();
+    if (!scheduled || evidence.stored_records.covers_record(*scheduled)) return {};
+    const RecordPointer latest = state.find_latest_record();
+    const RecordPointer stored = evidence.stored_records.find_current_record();
+    if (latest && is_same_change(*latest, *scheduled)) return {};  // The origins have made the switch.
+    const bool has_later_change = has_untrusted_report || (latest && supersedes(*latest, *scheduled) &&
+                                                           !(stored && is_same_change(*latest, *stored)));
+    if (has_later_change || !evidence.is_trusted(*scheduled) ||
+        get_target_state(*scheduled->get_channel_pointer()) != TargetState::kPublished) {
+      plan_.cancelled_switches.push_back(scheduled);
+      return {};
     }
+    Result<NameRecord> signed_switch = sign_record(*scheduled, state.new_number + 1);
+    RANKCAST_RETURN_IF_ERROR(signed_switch);
+    plan_.switches.push_back(std::move(*signed_switch));
     return {};
   }
 
-  const std::map<std::string, NameEvidence>* names_;
   uint64_t unix_time_;
   std::map<std::array<uint8_t, kKeyBytes>, PrivateKey> private_keys_;
-  std::map<std::string, RecordSet> chosen_records_;
-  std::set<std::string> imported_names_;
+  std::map<std::string, NameState> names_;
   RecoveryPlan plan_;
 };
 
 }  // namespace
-
-void RecoveryEvidence::add_row(const RecoveryRow& row) {
-  NameEvidence& name = names_[row.record.get_name()];
-  const std::array record_sets{&name.stored_records, &name.switch_records, &name.reported_records};
-  RecordSet& records = *record_sets.at(static_cast<size_t>(row.source));
-  if (!records.covers_record(row.record)) {
-    if (!has_valid_signatures(row.record, RecordStage::kCommitted)) return;
-    records.add_record(std::make_shared<const NameRecord>(row.record));
-    if (row.is_trusted) highest_epoch_ = std::max(highest_epoch_, get_epoch(row.record.sequence_number));
-  }
-  if (row.is_trusted) name.trusted_signatures.insert(row.record.signature);
-  if (row.has_content && row.record.get_manifest() != nullptr)
-    name.held_content_ids.insert(row.record.get_manifest()->content_id);
-}
-
-bool RecoveryEvidence::has_stored_record() const {
-  return std::ranges::any_of(
-      names_, [](const auto& item) { return !item.second.stored_records.get_records().empty(); });
-}
-
-RecordPointer RecoveryEvidence::find_missing_record(uint64_t min_epoch) const {
-  for (const auto& [name, evidence] : names_) {
-    RecordPointer record = evidence.reported_records.find_current_record();
-    if (record && get_epoch(record->sequence_number) >= min_epoch &&
-        evidence.trusted_signatures.contains(record->signature) &&
-        !evidence.stored_records.covers_record(*record))
-      return record;
-  }
-  return nullptr;
-}
 
 Result<RecoveryPlan> plan_recovery(const RecoveryEvidence& evidence, uint64_t epoch, uint64_t unix_time,
                                    std::span<const PrivateKey> private_keys) {

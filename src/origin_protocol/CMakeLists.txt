@@ -1,1 +1,1 @@
-rankcast_add_library(origin_protocol rankcast_content rankcast_face rankcast_tables)
+rankcast_add_library(origin_protocol rankcast_content rankcast_face rankcast_names rankcast_tables)

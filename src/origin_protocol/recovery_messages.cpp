@@ -1,9 +1,13 @@
 #include "origin_protocol/recovery_messages.hpp"
 
 #include "content/vote.hpp"
+#include "names/catalog_messages.hpp"
 
 namespace rankcast {
 namespace {
+
+/// A command and an origin of different versions refuse each other before the first write.
+constexpr uint64_t kRecoveryVersion = 2;
 
 std::string read_optional_name(ByteReader& reader) {
   std::string name = reader.read_string();
@@ -25,9 +29,11 @@ Bytes make_signed_bytes(const EpochStart& start) {
 void write_body(ByteWriter& writer, const RecoveryQuery& query) {
   writer.write_string(query.after_name);
   write_flag(writer, query.is_dry_run);
+  writer.write_varint(kRecoveryVersion);
 }
 void read_body(ByteReader& reader, RecoveryQuery& query) {
   query = {read_optional_name(reader), read_flag(reader)};
+  if (reader.read_varint() != kRecoveryVersion) reader.set_invalid();
 }
 
 void write_body(ByteWriter& writer, const RecoveryRow& row) {
@@ -37,7 +43,7 @@ void write_body(ByteWriter& writer, const RecoveryRow& row) {
   write_flag(writer, row.has_content);
 }
 void read_body(ByteReader& reader, RecoveryRow& row) {
-  row = {reader.read_enum(RecordSource::kRouter), read_name_record(reader), read_flag(reader),
+  row = {reader.read_enum(RecordSource::kVote), read_name_record(reader), read_flag(reader),
          read_flag(reader)};
   if (row.source == RecordSource::kSwitch && row.record.get_channel_pointer() == nullptr)
     reader.set_invalid();
@@ -49,17 +55,24 @@ void write_body(ByteWriter& writer, const RecoveryPage& page) {
   writer.write_varint(page.origin_count);
   writer.write_varint(page.epoch);
   writer.write_integer(page.unix_time);
+  write_router_names(writer, page.unheard_router_names);
 }
 void read_body(ByteReader& reader, RecoveryPage& page) {
-  page = {read_optional_name(reader), read_flag(reader), reader.read_varint<uint16_t>(), reader.read_varint(),
-          reader.read_integer<uint64_t>()};
+  page = {read_optional_name(reader),      read_flag(reader),
+          reader.read_varint<uint16_t>(),  reader.read_varint(),
+          reader.read_integer<uint64_t>(), read_router_names(reader)};
 }
 
 void write_body(ByteWriter& writer, const RecoveredRecords& request) {
-  write_list(writer, request.records, write_name_record);
+  write_list(writer, request.records, [](ByteWriter& output, const RecoveredRecord& recovered) {
+    write_name_record(output, recovered.record);
+    output.write_varint(recovered.replaced_number);
+  });
 }
 void read_body(ByteReader& reader, RecoveredRecords& request) {
-  request.records = read_list(reader, kMaxRecoveredRecordCount, read_name_record);
+  request.records = read_list(reader, kMaxRecoveredRecordCount, [](ByteReader& input) {
+    return RecoveredRecord{read_name_record(input), input.read_varint()};
+  });
 }
 
 void write_body(ByteWriter& writer, const EpochStart& start) {

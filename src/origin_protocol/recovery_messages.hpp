@@ -12,14 +12,21 @@ inline constexpr size_t kMaxRecoveredRecordCount = 24;
 /// Keeps every sequence number and round of the epoch below 2^63.
 inline constexpr uint64_t kMaxEpoch = (INT64_MAX / kSlotsPerEpoch) / 2;
 
-/// To an origin: send a RecoveryRow per record of the next names, and then a RecoveryPage.
+/// To an origin: send a RecoveryRow per record of the next names, and then a RecoveryPage. The first page
+/// waits for the reports of the routers, and meanwhile the origin sends UploadProgress and PublishDeferral.
 struct RecoveryQuery {
   std::string after_name;
   bool is_dry_run = false;  ///< Otherwise the origin does not catch up by itself until the session ends.
   bool operator==(const RecoveryQuery&) const = default;
 };
 
-enum class RecordSource : uint8_t { kStore, kSwitch, kRouter };
+enum class RecordSource : uint8_t {
+  kStore,
+  kSwitch,
+  kRouter,
+  kChannelHistory,  ///< One of the last records of a channel.
+  kVote,            ///< The record is a proposal.
+};
 
 struct RecoveryRow {
   RecordSource source = RecordSource::kStore;
@@ -35,12 +42,19 @@ struct RecoveryPage {
   uint16_t origin_count = 0;
   uint64_t epoch = 0;      ///< Of the origin's highest round.
   uint64_t unix_time = 0;  ///< In microseconds.
+  std::vector<std::string> unheard_router_names;
   bool operator==(const RecoveryPage&) const = default;
+};
+
+struct RecoveredRecord {
+  NameRecord record;
+  uint64_t replaced_number = 0;  ///< The origin refuses the record if the name has changed since this one.
+  bool operator==(const RecoveredRecord&) const = default;
 };
 
 /// To an origin: store these committed records without a vote.
 struct RecoveredRecords {
-  std::vector<NameRecord> records;
+  std::vector<RecoveredRecord> records;
   bool operator==(const RecoveredRecords&) const = default;
 };
 

@@ -31,12 +31,36 @@ void check_switch_target(const PublisherContext& context, const ChannelPointer& 
     throw CommandError({ErrorCode::kNotFound, fmt::format("{} has been unpublished", pointer.target.name)});
 }
 
-ChannelOutcome schedule_switch(const PublisherContext& context, const std::string& channel_name,
+/// It ignores errors, because the command can do without the result.
+std::optional<ChannelChange> find_scheduled_change(const PublisherContext& context,
+                                                   const std::string& channel_name) try {
+  const ChannelChange change =
+      list_channel_history(context.copy_without_handlers(), channel_name, kSwitchQueryTimeout).back();
+  return change.is_scheduled ? std::optional(change) : std::nullopt;
+} catch (const CommandError& /*error*/) {
+  return std::nullopt;
+}
+
+/// Returns the records that a switch to `target` follows. A recovery takes each new record of the channel for
+/// a cancellation, so the repeat of a `pending` switch adds none.
+RecordSet prepare_switch(const PublisherContext& context, const std::string& channel_name,
+                         const ContentReference& target, const std::optional<ChannelChange>& pending) {
+  if (pending && pending->target == target &&
+      pending->publisher_key == derive_public_key(context.private_key)) {
+    const NameChangeOutcome read =
+        run_name_change(context, make_read_request(channel_name, context.private_key));
+    if (!read.pending_vote && read.records.find_current_record() &&
+        read.records.get_sequence_number() + 1 == pending->version)
+      return read.records;
+  }
+  return run_name_change(context, make_switch_cancellation_request(channel_name, get_unix_timestamp(),
+                                                                   context.private_key))
+      .records;
+}
+
+ChannelOutcome schedule_switch(const PublisherContext& context, const RecordSet& records,
                                const ContentReference& target, const RecordSet& target_records) {
-  const RecordSet records =
-      run_name_change(
-          context, make_switch_cancellation_request(channel_name, get_unix_timestamp(), context.private_key))
-          .records;
+  const std::string& channel_name = records.get_records().front()->get_name();
   const NameRecord record = make_scheduled_switch(records, target, target_records, context.private_key);
   try {
     const StoreRequestOutcome outcome =
@@ -153,10 +177,10 @@ ChannelOutcome switch_channel(const PublisherContext& context, const std::string
 
 ChannelOutcome set_channel(const PublisherContext& context, const std::string& channel_name,
                            const ContentReference& target, SwitchTime switch_time) {
-  auto switch_query = std::async(std::launch::async, find_scheduled_target, context, channel_name);
+  auto switch_query = std::async(std::launch::async, find_scheduled_change, context, channel_name);
   const RecordSet target_records = look_up_target(context, target);
   const auto manifest = target_records.find_manifest(target);
-  const std::optional<std::string> scheduled_name = switch_query.get();
+  const std::optional<ChannelChange> pending = switch_query.get();
   const bool is_scheduled = manifest->is_embargoed() && switch_time == SwitchTime::kAtRelease;
   if (is_scheduled && context.origins.size() < kRequiredStoreCount) {
     throw CommandError(
@@ -165,13 +189,16 @@ ChannelOutcome set_channel(const PublisherContext& context, const std::string& c
                     "2 origins must store the switch; repeat --origin for each origin"}
             : Error{ErrorCode::kUnavailable, "2 origins must store the switch, but DNS has resolved only 1"});
   }
-  if (scheduled_name.value_or(target.name) != target.name)
-    warn_of_cancelled_switch(context, channel_name, *scheduled_name);
-  if (is_scheduled) return schedule_switch(context, channel_name, target, target_records);
+  if (pending && pending->target->name != target.name)
+    warn_of_cancelled_switch(context, channel_name, pending->target->name);
+  if (is_scheduled) {
+    return schedule_switch(context, prepare_switch(context, channel_name, get_reference(*manifest), pending),
+                           target, target_records);
+  }
   bool has_switch = false;
   ChannelOutcome outcome =
       switch_channel(context, channel_name, get_reference(*manifest), target_records, has_switch);
-  if (has_switch && !scheduled_name) warn_of_cancelled_switch(context, channel_name, "a name under embargo");
+  if (has_switch && !pending) warn_of_cancelled_switch(context, channel_name, "a name under embargo");
   if (manifest->is_embargoed()) {
     context.handle_warning(
         fmt::format("{} is under embargo: the channel shows its name, and can only be preloaded until the "
@@ -224,12 +251,9 @@ std::vector<ChannelChange> list_channel_history(const PublisherContext& context,
 }
 
 std::optional<std::string> find_scheduled_target(const PublisherContext& context,
-                                                 const std::string& channel_name) try {
-  const ChannelChange change =
-      list_channel_history(context.copy_without_handlers(), channel_name, kSwitchQueryTimeout).back();
-  return change.is_scheduled ? std::optional(change.target->name) : std::nullopt;
-} catch (const CommandError& /*error*/) {
-  return std::nullopt;
+                                                 const std::string& channel_name) {
+  const std::optional<ChannelChange> change = find_scheduled_change(context, channel_name);
+  return change ? std::optional(change->target->name) : std::nullopt;
 }
 
 void warn_of_cancelled_switch(const PublisherContext& context, const std::string& channel_name,

@@ -9,6 +9,7 @@ constexpr uint64_t kMaxOpenInterestsType = 1;
 constexpr uint64_t kIdleTimeoutType = 2;
 constexpr uint64_t kAcceptsRedirectType = 3;
 constexpr uint64_t kAcceptsDemandType = 4;
+constexpr uint64_t kAcceptsReportRequestType = 5;
 
 // A requester uses half of the limit. It needs one request, and most of the 16-bit IDs must stay unused.
 constexpr uint64_t kMinOpenInterests = 2;
@@ -28,6 +29,7 @@ Bytes encode_session_parameters(const SessionParameters& parameters) {
     write_varint_extension(writer, kIdleTimeoutType, parameters.idle_timeout / 1ms);
   if (parameters.accepts_redirect) write_varint_extension(writer, kAcceptsRedirectType, 1);
   if (parameters.accepts_demand) write_varint_extension(writer, kAcceptsDemandType, 1);
+  if (parameters.accepts_report_request) write_varint_extension(writer, kAcceptsReportRequestType, 1);
   return bytes;
 }
 
@@ -43,6 +45,8 @@ std::optional<SessionParameters> parse_session_parameters(ByteSpan bytes) {
       parameters.accepts_redirect = field.read_varint() != 0;
     } else if (type == kAcceptsDemandType) {
       parameters.accepts_demand = field.read_varint() != 0;
+    } else if (type == kAcceptsReportRequestType) {
+      parameters.accepts_report_request = field.read_varint() != 0;
     }
   });
   return reader.accept_if_complete(parameters);

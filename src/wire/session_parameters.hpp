@@ -14,6 +14,7 @@ struct SessionParameters {
   Duration idle_timeout = 5s;        ///< The sender ends a client's session after this time without a packet.
   bool accepts_redirect = false;     ///< The receiver of the Hello may answer with RefusalReason::kRedirect.
   bool accepts_demand = false;       ///< The sender is a router that reads ServiceDemand messages.
+  bool accepts_report_request = false;  ///< The sender reads ReportRequest messages.
 
   bool operator==(const SessionParameters&) const = default;
 };

@@ -106,8 +106,8 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       HistoryEntry{{1, manifest}},
       RecoveryQuery{"/a", true},
       RecoveryRow{RecordSource::kRouter, {1, manifest}, true, true},
-      RecoveryPage{"/b", true, 3, 4, 5},
-      RecoveredRecords{{{1, manifest}}},
+      RecoveryPage{"/b", true, 3, 4, 5, {"edge"}},
+      RecoveredRecords{{{{2, manifest}, 1}}},
       EpochStart{6, 3, {{7}}, {8}}};
   for (const PublishMessage& message : messages) {
     Bytes bytes = encode_publish_message(message);

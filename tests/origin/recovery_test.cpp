@@ -369,7 +369,7 @@ TEST_F(RecoveryTest, RollbackDeltaWithoutAnyContentIsNoBacklog) {
   const auto store_lost_name = [&](const std::string& name) {
     const Manifest manifest = sign_manifest({.name = name, .size_bytes = name.size()}, kTestPrivateKey);
     const NameRecord record = sign_name_record(1, manifest, RecordStage::kCommitted, kTestPrivateKey);
-    EXPECT_THAT(cluster.send_store_request(0, RecoveredRecords{{record}}), is_success());
+    EXPECT_THAT(cluster.send_store_request(0, RecoveredRecords{{{record}}}), is_success());
     network.run_for(3s);
     return cluster.get_metric(0, "rankcast_origin_replication_backlog");
   };
@@ -382,8 +382,8 @@ TEST_F(RecoveryTest, SeveralPagesOfNamesAreSignedAgain) {
   RecoveredRecords request;
   for (size_t index = 0; index < kNameCount; ++index) {
     request.records.push_back(
-        sign_name_record(1, make_tombstone({fmt::format("/studio/{}", index)}, 1, kTestPrivateKey),
-                         RecordStage::kCommitted, kTestPrivateKey));
+        {sign_name_record(1, make_tombstone({fmt::format("/studio/{}", index)}, 1, kTestPrivateKey),
+                          RecordStage::kCommitted, kTestPrivateKey)});
     if (request.records.size() < 20) continue;
     ASSERT_THAT(cluster.send_store_request(0, std::exchange(request, {})), is_success());
   }

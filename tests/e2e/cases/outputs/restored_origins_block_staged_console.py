@@ -1,13 +1,15 @@
 """Detects this fault: after a restore of all origins, a console that has staged a lost build cannot update.
 
 The studio unpublishes version 2 and publishes another build under that name, and a console stages it. All
-origins are then restored from an earlier backup, so the first build is current again, with a lower number.
+origins are then restored from an earlier backup, and the router loses its saved records, so the first
+build is current again, with a lower number.
 
 Expected: the fetch installs the build that all origins confirm, as on any other console.
 CONTROL=1 stages nothing.
 """
 
 import shutil
+from pathlib import Path
 
 from harness import report_result, require_condition, require_success
 from operations import IS_CONTROL, stop_daemon, wait_until_ready
@@ -36,6 +38,8 @@ for daemon in daemons:
 for origin in trees.origins:
     shutil.rmtree(origin.store)
     shutil.copytree(f"{origin.label}.backup", origin.store)
+for path in Path().rglob("*.heads"):
+    path.unlink()
 for daemon in daemons:
     daemon.start_process()
 wait_until_ready(*daemons)
