@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "apps/rankcast-testbed/commands.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "io/cgroups.hpp"
 #include "testbed/checker/checker.hpp"
@@ -128,18 +129,22 @@ void add_check_command(CLI::App& app, int& exit_code) {
   CLI::App& command =
       *app.add_subcommand("check", "Check the promises on random topologies and fault schedules");
   command.add_option("--first-seed", arguments->first_seed, "The first seed")
+      ->transform(make_decimal_transform())
       ->type_name("N")
       ->capture_default_str();
   command.add_option("--seeds", arguments->seed_count, "The number of consecutive seeds")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 1'000'000'000))
       ->type_name("N")
       ->capture_default_str();
   command
       .add_option("--timings", arguments->timing_count, "Runs of each seed, with different timer resolutions")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 1000))
       ->type_name("N")
       ->capture_default_str();
   command.add_option("--threads", arguments->thread_count, "Seeds to check at once; default: the core count")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command.add_option("--scenario", arguments->selected_scenario, "Check only this scenario of each seed")

@@ -1,5 +1,6 @@
 #include "apps/rankcast-testbed/commands.hpp"
 
+#include "cli/decimal_option.hpp"
 #include "config/command_error.hpp"
 
 namespace rankcast::testbed {
@@ -8,7 +9,9 @@ void add_scenario_input(CLI::App& command, ScenarioArguments& arguments) {
   command.add_option("SCENARIO", arguments.scenario_path, "The scenario file (TOML)")
       ->required()
       ->type_name("FILE");
-  command.add_option("--seed", arguments.seed, "Replace the scenario's seed")->type_name("N");
+  command.add_option("--seed", arguments.seed, "Replace the scenario's seed")
+      ->transform(make_decimal_transform())
+      ->type_name("N");
 }
 
 void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {

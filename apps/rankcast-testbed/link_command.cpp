@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "apps/rankcast-testbed/commands.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "runtime/address_resolution.hpp"
 #include "testbed/emulator/link_relay.hpp"
@@ -87,8 +88,9 @@ void add_link_command(CLI::App& app, int& exit_code) {
   command.add_flag("--ecn", arguments->has_ecn,
                    "Mark ECN-capable packets where the discipline would drop them");
   command.add_option("--mtu-bytes", arguments->mtu_bytes, "Larger IP packets are dropped")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(size_t{1}, kMaxLinkDatagramBytes));
-  command.add_option("--seed", arguments->seed, "For loss and jitter");
+  command.add_option("--seed", arguments->seed, "For loss and jitter")->transform(make_decimal_transform());
   command.callback([arguments, &exit_code] { exit_code = convert_to_exit_code(run_link(*arguments)); });
 }
 

@@ -1,5 +1,6 @@
 // rankcast-testbed run
 #include "apps/rankcast-testbed/commands.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "io/posix_file_system.hpp"
 #include "io/system.hpp"
@@ -104,9 +105,11 @@ void add_shard_options(CLI::App& command, RunArguments& arguments) {
                            ->excludes("--html");
   for (CLI::Option* option :
        {command.add_option("--shard-index", arguments.shard.index, "This machine's index in the host list")
+            ->transform(make_decimal_transform())
             ->check(CLI::Range(0, UINT16_MAX))
             ->type_name("N"),
         command.add_option("--start-time", arguments.start_time, "Time 0, after the setup of every shard")
+            ->transform(make_decimal_transform())
             ->check(CLI::Range(int64_t{0}, int64_t{UINT32_MAX}).description(""))
             ->type_name("UNIX_SECONDS"),
         command
@@ -117,6 +120,7 @@ void add_shard_options(CLI::App& command, RunArguments& arguments) {
     hosts->needs(option->needs(hosts));
   }
   command.add_option("--tunnel-mtu", arguments.shard.mtu_bytes, "The MTU between the machines")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1400, 65'000))
       ->needs(hosts)
       ->type_name("BYTES")
@@ -133,11 +137,13 @@ void add_run_command(CLI::App& app, int& exit_code) {
   command
       .add_option("--threads", arguments->thread_count,
                   "Threads for links and hash_sink clients; default: by the load, or 8 in a shard")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command
       .add_option("--router-threads", arguments->options.router_thread_count,
                   "Workers per router; default: by its share of the clients")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 64))
       ->type_name("N");
   command

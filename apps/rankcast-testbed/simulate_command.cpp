@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include "apps/rankcast-testbed/commands.hpp"
+#include "cli/decimal_option.hpp"
 #include "io/system.hpp"
 #include "testbed/harness/harness.hpp"
 #include "testbed/simulator/simulation.hpp"
@@ -74,9 +75,11 @@ void add_simulate_command(CLI::App& app, int& exit_code) {
   command
       .add_option("--threads", arguments->thread_count,
                   "Thread count, which does not change the trace; default: up to run.cores")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 256))
       ->type_name("N");
   command.add_option("--timer-resolution", arguments->timer_resolution_us, "Nodes wake at multiples of this")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, 10'000))
       ->type_name("MICROSECONDS")
       ->capture_default_str();

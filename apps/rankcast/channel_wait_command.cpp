@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/rankcast/fetch_support.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "content/name.hpp"
 
@@ -50,6 +51,7 @@ void add_channel_wait_command(CLI::App& channel_command) {
       .add_option("--after", arguments->after_version,
                   "Default: the current version. With 0, it does not wait")
       ->type_name("VERSION")
+      ->transform(make_decimal_transform())
       ->check(CLI::NonNegativeNumber.description(""));
   add_client_options(command, *arguments);
   command.callback([arguments] { run_channel_wait(*arguments); });

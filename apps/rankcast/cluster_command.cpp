@@ -6,6 +6,7 @@
 #include "apps/rankcast/command.hpp"
 #include "apps/rankcast/keygen_command.hpp"
 #include "base/random.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "io/child_process.hpp"
 #include "io/posix_file_system.hpp"
@@ -179,7 +180,7 @@ void add_cluster_command(CLI::App& app) {
   for (CLI::Option* option :
        {command->add_option("--origins", arguments->origin_count, "Origins; a publish needs 2"),
         command->add_option("--routers", arguments->router_count, "Routers")}) {
-    option->type_name("N")->check(count_range)->capture_default_str();
+    option->type_name("N")->transform(make_decimal_transform())->check(count_range)->capture_default_str();
   }
   command
       ->add_option("--directory", arguments->directory,

@@ -2,6 +2,7 @@
 #include <poll.h>
 
 #include "apps/rankcast/publisher_support.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/output.hpp"
 #include "config/units.hpp"
 #include "io/signal_receiver.hpp"
@@ -25,6 +26,7 @@ void add_tree_options(CLI::App& command, TreeArguments& arguments) {
       ->description("Public key that has signed a --base, if --key has not");
   command.add_option("--compression-level", arguments.compression_level, "The zstd level; default 9")
       ->type_name("LEVEL")
+      ->transform(make_decimal_transform())
       ->check(CLI::Range(1, kMaxCompressionLevel));
   add_repeated_option(command, "--exclude", arguments.excluded_patterns, "PATTERN",
                       "Omit the matching paths, such as '*.pdb' or tools/debug/");
@@ -43,7 +45,8 @@ void add_component_options(CLI::App& command, ComponentArguments& arguments) {
   command
       .add_option("--priority", arguments.priority,
                   "The highest supplies a file that several components list; default: that of the base, or 0")
-      ->type_name("NUMBER");
+      ->type_name("NUMBER")
+      ->transform(make_decimal_transform());
 }
 
 /// Adds the statement to `result`, and returns it as a line of text.

@@ -76,6 +76,7 @@ std::vector<std::string> TrustStore::describe_keys() const {
 }
 
 bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view name) const {
+  if (public_key == own_key_) return true;
   if (const Restriction* restriction = find_restriction(name)) {
     const auto [begin, end] = restrictions_.equal_range(restriction->name_prefix);
     return std::any_of(begin, end, [&](const auto& item) { return item.second.publisher_key == public_key; });

@@ -18,6 +18,12 @@ class TrustStore {
   /// Under the prefix, only the keys of its restrictions are trusted. The longest restricted prefix applies.
   void add_restriction(const Restriction& restriction);
 
+  /// Trusts the key with which this process signs for every name, also under the restriction of another key.
+  void set_own_key(const PublicKey& public_key) {
+    own_key_ = public_key;
+    add_key(public_key);
+  }
+
   /// Adds what a trust file has.
   Result<> add_keys_pem(std::string_view text, const std::string& name_prefix = "/");
 
@@ -70,6 +76,7 @@ class TrustStore {
   [[nodiscard]] std::vector<PublicKey> select_root_keys(
       const std::function<bool(std::string_view)>& matches_prefix) const;
 
+  std::optional<PublicKey> own_key_;
   std::vector<Entry> entries_;
   std::multimap<std::string, Restriction, std::less<>> restrictions_;  ///< By prefix.
   std::vector<Entry> root_entries_;

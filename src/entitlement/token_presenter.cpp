@@ -123,7 +123,9 @@ void TokenPresenter::renew_refused_token(TimePoint now) {
 
 std::optional<std::string> TokenPresenter::handle_refusal(TimePoint now, FaceId face_id,
                                                           std::string_view name) {
-  if (!std::exchange(is_token_needed_, true) || state_.is_renewing) return std::nullopt;
+  is_token_needed_ = true;
+  // Only poll() reads the credentials, and several refusals can precede it.
+  if (revision_ == 0 || state_.is_renewing) return std::nullopt;
   if (!state_.token) return fmt::format("no token is available: {}", state_.error_message);
   if (std::optional<std::string> cause = find_prefix_mismatch(name)) return cause;
   const auto session = sessions_.find(face_id);

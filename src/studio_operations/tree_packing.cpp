@@ -20,7 +20,7 @@ OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherO
                                 PackProgress& progress) {
   const auto trust_store =
       std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
-  trust_store->add_key(derive_public_key(options.private_key));
+  trust_store->set_own_key(derive_public_key(options.private_key));
   // The file of an earlier publisher key can name an earlier network key.
   if (options.faces.identity) trust_store->add_alternative_root_key(options.faces.identity->get_root_key());
   return {options.origins,
