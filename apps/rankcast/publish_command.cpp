@@ -83,6 +83,8 @@ void print_preview(const PublishArguments& arguments, const PackedSource& tree,
                         update.is_replaced ? "in place of" : "beside", update.installed_name,
                         format_size(update.download_bytes), update.changed_paths.size(),
                         update.deleted_paths.size());
+    if (!update.is_replaced && !update.deleted_paths.empty())
+      text += " (if a console fetches both by one channel)";
     for (const std::string& path : update.deleted_paths) text += "\n  deletes " + path;
   }
   arguments.prints_json ? print_json(result) : print_line(text);

@@ -70,6 +70,8 @@ struct UpdatePreview {
   std::string installed_name;
   bool is_replaced = false;  ///< Otherwise the new version is installed beside it.
   std::uint64_t download_bytes = 0;
+
+  /// Without `is_replaced`, only a console that fetches both by one channel deletes them.
   std::vector<std::string> deleted_paths;
 };
 

@@ -10,9 +10,11 @@ struct UpdatePreview {
   std::string installed_name;
   bool is_replaced = false;  ///< Otherwise the new version is installed beside it.
 
-  /// The index and the delta, or everything if there is no delta.
+  /// The index and the delta, or without a delta the frames of the missing pieces.
   uint64_t download_bytes = 0;
-  std::vector<std::string> deleted_paths;  ///< Files and links.
+
+  /// Files and links. Without `is_replaced`, only a console that fetches both by one channel deletes them.
+  std::vector<std::string> deleted_paths;
   std::vector<std::string> changed_paths;
 };
 

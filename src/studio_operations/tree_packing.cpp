@@ -213,7 +213,8 @@ enum class PackPurpose : uint8_t { kPublish, kPreview };
 
 PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
                         const std::filesystem::path& temporary_directory, const PublisherContext& context,
-                        PackProgress& progress, PublisherOptions& options) {
+                        PackProgress& progress, PublisherOptions& options,
+                        const std::optional<PackedSource>& kept_tree = {}) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
   PackOptions pack_options{.thread_count = count_usable_cpus()};
@@ -226,9 +227,12 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
   std::ranges::transform(bases, std::back_inserter(base_descriptions), &BaseVersion::describe_version);
   const std::vector<VersionDescription> adopted_versions =
       fetch_adopted_versions(arguments, fetcher, context.private_key);
-  if (arguments.component.is_stated())
+  if (kept_tree) {
+    pack_options.statement = kept_tree->statement;
+  } else if (arguments.component.is_stated()) {
     pack_options.statement =
         get_or_throw(make_component_statement(arguments.component, base_descriptions, adopted_versions));
+  }
   SourceTree source = get_or_throw(read_source_tree(
       file_system, options.source_path, pack_options.thread_count, progress, arguments.excluded_patterns));
   const std::vector<Manifest> dependencies = list_dependencies(context, fetched_bases.manifests);
@@ -417,10 +421,11 @@ PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::
 }
 
 PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                            const PublisherContext& context, PublisherOptions options) {
+                            const PublisherContext& context, PublisherOptions options,
+                            const std::optional<PackedSource>& kept_tree) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
     return run_packer(PackPurpose::kPreview, arguments, temporary_directory, context.copy_without_handlers(),
-                      progress, options);
+                      progress, options, kept_tree);
   });
 }
 

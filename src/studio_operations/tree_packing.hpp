@@ -48,9 +48,11 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
 PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
                          const PublisherContext& context, PublisherOptions& options);
 
-/// Like pack_source(), but it changes no name and packs no rollback. The result has a preview.
+/// Like pack_source(), but it changes no name and packs no rollback. The result has a preview, for which the
+/// statement of `kept_tree` counts if that is set.
 PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                            const PublisherContext& context, PublisherOptions options);
+                            const PublisherContext& context, PublisherOptions options,
+                            const std::optional<PackedSource>& kept_tree);
 
 /// If `options.name` is published with the files of `options.source_path`, makes `options` sign
 /// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it

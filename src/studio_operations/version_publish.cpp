@@ -215,6 +215,41 @@ void warn_about_tree(const PublisherContext& context, const std::string& name, c
   }
 }
 
+void warn_about_reuse(const PublisherContext& context, const ComponentArguments& component,
+                      const PublisherOptions& options, const PackedSource& tree) {
+  context.handle_warning(fmt::format(
+      "{} already has these files, so it keeps its content{}", options.name,
+      options.format == ContentFormat::kTree ? "; a public --base only adds deltas from and to it" : ""));
+  if (component.is_stated() && (!tree.statement || !component.adopted_names.empty())) {
+    context.handle_warning(
+        fmt::format("--component and --adopt do not change {}; to apply them, publish it under a new name",
+                    options.name));
+  }
+}
+
+/// Returns the published tree that a publish would keep, and fails like a publish if the name has other
+/// files.
+std::optional<PackedSource> find_kept_tree(const PublisherContext& context, const TreeArguments& arguments,
+                                           PublisherOptions options) {
+  const auto published = read_name(context, options.name).find_manifest({options.name});
+  if (!published) return std::nullopt;
+  // Reading the content of another key can need a temporary name.
+  if (published->publisher_key != derive_public_key(context.private_key)) {
+    context.handle_warning(
+        fmt::format("another key has published {}, so a publish cannot change it", options.name));
+    return std::nullopt;
+  }
+  const TemporaryDirectory directory = create_temporary_directory();
+  auto tree = reuse_published_tree(arguments, directory.get_path(), context, options);
+  if (!tree) {
+    throw CommandError(
+        {ErrorCode::kConflict,
+         fmt::format("{} is already published with other content; choose a new name", options.name)});
+  }
+  warn_about_reuse(context, arguments.component, options, *tree);
+  return tree;
+}
+
 bool is_statement_missing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
   std::error_code error;
   return !arguments.base_names.empty() && !arguments.component.is_stated() &&
@@ -253,15 +288,7 @@ PublishOutcome publish_source(const PublisherContext& context, const TreeArgumen
     PublisherOptions tree_options = options;
     const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
     if (!tree) throw;
-    context.handle_warning(fmt::format("{} already has these files, so it keeps its content{}", options.name,
-                                       tree_options.format == ContentFormat::kTree
-                                           ? "; a public --base only adds deltas from and to it"
-                                           : ""));
-    if (component.is_stated() && (!tree->statement || !component.adopted_names.empty())) {
-      context.handle_warning(
-          fmt::format("--component and --adopt do not change {}; to apply them, publish it under a new name",
-                      options.name));
-    }
+    warn_about_reuse(context, component, tree_options, *tree);
     return upload_tree(tree_options, *tree, directory);
   }
 }
@@ -303,10 +330,11 @@ PackedSource preview_version(const PublisherContext& context, const PublishReque
             .size_bytes;
     return {.summary = {size_bytes, 1}, .preview = VersionPreview{size_bytes, size_bytes}};
   }
-  if (is_statement_missing(request.tree, options.source_path))
+  const std::optional<PackedSource> kept_tree = find_kept_tree(context, request.tree, options);
+  if (!kept_tree && is_statement_missing(request.tree, options.source_path))
     throw CommandError(make_missing_component_error(request.tree.base_names.front()));
   const TemporaryDirectory directory = create_temporary_directory();
-  PackedSource tree = preview_source(request.tree, directory.get_path(), context, options);
+  PackedSource tree = preview_source(request.tree, directory.get_path(), context, options, kept_tree);
   warn_about_tree(context, options.name, tree);
   return tree;
 }
