@@ -13,9 +13,9 @@ void PreloadSet::open_existing_stores() {
             .value_or(std::nullopt)
             .value_or(FileStatus())
             .is_directory)
-      stores.push_back(std::make_shared<PreloadStore>(*file_system_, directory / name));
+      stores.push_back(std::make_shared<PreloadStore>(*file_system_, directory / name, open_files_));
   }
-  stores.push_back(std::make_shared<PreloadStore>(*file_system_, directory));
+  stores.push_back(std::make_shared<PreloadStore>(*file_system_, directory, open_files_));
   for (const auto& store : stores) store->open_existing_contents();
   const std::scoped_lock lock(mutex_);
   directory_ = directory;
@@ -34,8 +34,9 @@ std::shared_ptr<PreloadStore> PreloadSet::get_unused_store() {
   if (unused != stores_.rend()) return *unused;
   size_t number = 2;
   while (file_system_->get_link_status(directory_ / std::to_string(number)).value_or(std::nullopt)) ++number;
-  return *stores_.insert(stores_.begin(),
-                         std::make_shared<PreloadStore>(*file_system_, directory_ / std::to_string(number)));
+  return *stores_.insert(
+      stores_.begin(),
+      std::make_shared<PreloadStore>(*file_system_, directory_ / std::to_string(number), open_files_));
 }
 
 bool PreloadSet::has_content(const ContentId& content_id) const {

@@ -39,6 +39,7 @@ class PreloadSet {
  private:
   FileSystem* file_system_;
   std::filesystem::path output_path_;
+  std::shared_ptr<OpenPreloadFiles> open_files_ = std::make_shared<OpenPreloadFiles>();
   mutable std::mutex mutex_;
   std::filesystem::path directory_;
   StoreList stores_;

@@ -27,6 +27,17 @@ bool PreloadSource::is_replaced_by(const NameRecord& record) const {
          record.sequence_number >= sequence_number;
 }
 
+void OpenPreloadFiles::add_file(std::shared_ptr<PreloadFile> file) {
+  const std::scoped_lock lock(mutex_);
+  files_.push_back(std::move(file));
+  if (files_.size() > kMaxFileCount) files_.pop_front();
+}
+
+void OpenPreloadFiles::close_files() {
+  const std::scoped_lock lock(mutex_);
+  files_.clear();
+}
+
 std::vector<std::filesystem::path> PreloadStore::list_files() const {
   std::vector<std::filesystem::path> paths;
   for (const std::string& file_name :
@@ -49,23 +60,39 @@ bool PreloadStore::may_allocate_holes() const {
   return file_system_->get_volume_traits(directory_).may_lack_modes;
 }
 
+std::shared_ptr<PreloadFile> PreloadStore::open_content(const ContentId& content_id) const {
+  const auto content = files_.find(content_id);
+  if (content == files_.end()) return nullptr;
+  if (auto file = content->second.file.lock()) return file;
+  const auto data = file_system_->open_file(content->second.path, OpenMode::kRead);
+  if (!data) return nullptr;
+  const auto table = file_system_->open_file(get_table_path(content_id), OpenMode::kRead);
+  auto file = std::make_shared<PreloadFile>(*data, table ? *table : nullptr);
+  content->second.file = file;
+  open_files_->add_file(file);
+  return file;
+}
+
 std::shared_ptr<PreloadFile> PreloadStore::find_file(const ContentId& content_id) const {
   const std::scoped_lock lock(mutex_);
-  const auto file = files_.find(content_id);
-  return file == files_.end() ? nullptr : file->second;
+  return open_content(content_id);
+}
+
+bool PreloadStore::has_content(const ContentId& content_id) const {
+  const std::scoped_lock lock(mutex_);
+  return files_.contains(content_id);
 }
 
 void PreloadStore::open_existing_contents() {
   const std::scoped_lock lock(mutex_);
   source_ = {};
   files_.clear();
+  open_files_->close_files();
   earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) {
     const Result<ContentId> content_id = parse_content_id(path.stem().string());
-    const auto file = file_system_->open_file(path, OpenMode::kRead);
-    if (!content_id || !file) continue;
-    files_[*content_id] = std::make_shared<PreloadFile>(
-        *file, file_system_->open_file(get_table_path(*content_id), OpenMode::kRead).value_or(nullptr));
+    if (!content_id) continue;
+    files_[*content_id] = {path};
     earlier_ids_.insert(*content_id);
     if (path.extension() == kVersionExtension) source_.version.content_id = *content_id;
   }
@@ -96,7 +123,8 @@ Result<> PreloadStore::open_for_writing(const ContentId& content_id) {
       (may_allocate_holes() && (*file)->get_status().value_or(FileStatus()).size_bytes == 0))
     table = file_system_->open_replacement_file(table_path, OpenMode::kReadWriteOrCreate, {});
   RANKCAST_RETURN_IF_ERROR(table);
-  files_[content_id] = std::make_shared<PreloadFile>(*file, *table);
+  const auto written_file = std::make_shared<PreloadFile>(*file, *table);
+  files_[content_id] = {get_path(content_id), written_file, written_file};
   return {};
 }
 
@@ -104,6 +132,7 @@ Result<> PreloadStore::begin_version(const PreloadSource& source) {
   const std::scoped_lock lock(mutex_);
   source_ = source;
   files_.clear();
+  open_files_->close_files();
   earlier_ids_.clear();
   saved_ids_.clear();
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
@@ -169,8 +198,9 @@ uint64_t PreloadStore::count_unused_bytes(const std::set<ContentId>& content_ids
   const bool counts_holes = may_allocate_holes();
   uint64_t unused_bytes = 0;
   const std::scoped_lock lock(mutex_);
-  for (const ContentId& content_id : list_unused_contents(content_ids))
-    unused_bytes += files_.at(content_id)->count_stored_bytes(counts_holes);
+  for (const ContentId& content_id : list_unused_contents(content_ids)) {
+    if (const auto file = open_content(content_id)) unused_bytes += file->count_stored_bytes(counts_holes);
+  }
   return unused_bytes;
 }
 
@@ -215,7 +245,9 @@ uint64_t PreloadStore::count_stored_bytes() const {
   const bool counts_holes = may_allocate_holes();
   uint64_t stored_bytes = 0;
   const std::scoped_lock lock(mutex_);
-  for (const auto& [content_id, file] : files_) stored_bytes += file->count_stored_bytes(counts_holes);
+  for (const auto& [content_id, content] : files_) {
+    if (const auto file = open_content(content_id)) stored_bytes += file->count_stored_bytes(counts_holes);
+  }
   return stored_bytes;
 }
 
@@ -261,9 +293,10 @@ Result<> PreloadStore::sync_files() const {
   std::vector<std::filesystem::path> paths{directory_, parent, parent.parent_path()};
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [content_id, file] : files_) {
+    for (const auto& [content_id, content] : files_) {
       paths.push_back(get_path(content_id));
-      if (file->has_table()) paths.push_back(get_table_path(content_id));
+      if (content.written_file && content.written_file->has_table())
+        paths.push_back(get_table_path(content_id));
     }
   }
   return file_system_->sync_paths(paths.size(), [&](size_t index) { return paths[index]; });
@@ -272,11 +305,13 @@ Result<> PreloadStore::sync_files() const {
 void PreloadStore::close_files() {
   const std::scoped_lock lock(mutex_);
   files_.clear();
+  open_files_->close_files();
 }
 
 void PreloadStore::remove_files() {
   const std::scoped_lock lock(mutex_);
   files_.clear();
+  open_files_->close_files();
   earlier_ids_.clear();
   for (const std::filesystem::path& path : list_files()) std::ignore = file_system_->remove_file(path);
   if (!file_system_->remove_file(directory_)) return;

@@ -2,6 +2,7 @@
 // and are thread-safe.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
@@ -25,13 +26,28 @@ struct PreloadSource {
   [[nodiscard]] bool is_replaced_by(const NameRecord& record) const;
 };
 
+/// Keeps the last files open that the stores of an output have opened for reading. It is thread-safe.
+class OpenPreloadFiles {
+ public:
+  void add_file(std::shared_ptr<PreloadFile> file);
+  void close_files();
+
+ private:
+  /// Each has one or two descriptors, and a launcher usually has 1,024.
+  static constexpr size_t kMaxFileCount = 64;
+
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<PreloadFile>> files_;
+};
+
 class PreloadStore {
  public:
-  PreloadStore(FileSystem& file_system, std::filesystem::path directory)
-      : file_system_(&file_system), directory_(std::move(directory)) {}
+  PreloadStore(FileSystem& file_system, std::filesystem::path directory,
+               std::shared_ptr<OpenPreloadFiles> open_files)
+      : file_system_(&file_system), directory_(std::move(directory)), open_files_(std::move(open_files)) {}
 
-  /// Forgets what it has read before, and opens the existing files for reading. The store is only a cache, so
-  /// it ignores errors.
+  /// Forgets what it has read before, and lists the existing files. The store is only a cache, so it ignores
+  /// errors.
   void open_existing_contents();
 
   /// Makes the version of `source` the preloaded one. The contents of an earlier preload stay until
@@ -66,9 +82,7 @@ class PreloadStore {
   /// Drops up to `size_bytes` from the end of the largest file. Returns false if it frees nothing.
   bool shrink_largest_file(uint64_t size_bytes);
 
-  [[nodiscard]] bool has_content(const ContentId& content_id) const {
-    return find_file(content_id) != nullptr;
-  }
+  [[nodiscard]] bool has_content(const ContentId& content_id) const;
 
   /// It does not check the bytes of the generation.
   [[nodiscard]] bool has_generation(const GenerationKey& key) const;
@@ -88,25 +102,34 @@ class PreloadStore {
   void remove_files();
 
  private:
+  struct StoredContent {
+    std::filesystem::path path;
+    std::shared_ptr<PreloadFile> written_file;
+    mutable std::weak_ptr<PreloadFile> file;  ///< It is `written_file`, or belongs to `open_files_`.
+  };
+
   [[nodiscard]] std::filesystem::path get_table_path(const ContentId& content_id) const;
 
   /// The formats of Windows may lack sparse files.
   [[nodiscard]] bool may_allocate_holes() const;
 
-  // The next six need the lock.
+  // The next seven need the lock.
   Result<> write_component_name();
   Result<> remove_content(const ContentId& content_id);
   [[nodiscard]] std::vector<ContentId> list_unused_contents(const std::set<ContentId>& content_ids) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;
   [[nodiscard]] std::filesystem::path get_path(const ContentId& content_id) const;
   Result<> open_for_writing(const ContentId& content_id);
+  [[nodiscard]] std::shared_ptr<PreloadFile> open_content(const ContentId& content_id) const;
+
   [[nodiscard]] std::shared_ptr<PreloadFile> find_file(const ContentId& content_id) const;
 
   FileSystem* file_system_;
   std::filesystem::path directory_;
+  std::shared_ptr<OpenPreloadFiles> open_files_;
   mutable std::mutex mutex_;
   PreloadSource source_;
-  std::map<ContentId, std::shared_ptr<PreloadFile>> files_;
+  std::map<ContentId, StoredContent> files_;
   std::set<ContentId> earlier_ids_;
   std::set<ContentId> saved_ids_;
 };
