@@ -125,6 +125,17 @@ TEST_F(ComponentCoexistenceTest, AdoptionContinuesPastAVersionThatOnlyDropsAFile
   EXPECT_TRUE(disk.get_status("/games/output.rankcast/displaced/plugin.1").value());
 }
 
+TEST_F(ComponentCoexistenceTest, AdoptionReadsThePathsThatTheIndexHasForgotten) {
+  const auto make_files = [](int number) {
+    return make_text_files({{"game", "1"}, {fmt::format("bundle-{}", number), "b"}});
+  };
+  Version version = publish_component("game", make_files(0));
+  for (int number = 1; number <= 12; ++number)
+    version = publish_component("game", make_files(number), {version});
+  replace_output(make_files(0));
+  expect_installation(version, make_files(12));
+}
+
 // Release 0.3.0 keeps the fields of a provenance when it installs other files.
 TEST_F(ComponentCoexistenceTest, StatementOfARecordHoldsOnlyForItsFiles) {
   ASSERT_TRUE(install_version(publish_component("game", make_text_files({{"game", "1"}}))));

@@ -1,6 +1,7 @@
 // Runs random sequences of publishes, updates, rollbacks, staged commits, uninstalls, edits, copies, restored
-// backups and kills over several components in one directory. After each step, the files, the records and
-// each verification must agree with a model. RANKCAST_COMPONENT_SEED_COUNT=N runs more seeds.
+// backups, records of release 0.4.0 and kills over several components in one directory. After each step, the
+// files, the records and each verification must agree with a model.
+// RANKCAST_COMPONENT_SEED_COUNT=N runs more seeds.
 #include "tests/update/component_model.hpp"
 
 #include <gmock/gmock.h>
@@ -37,7 +38,7 @@ class ComponentModelTest : public TreeFixture {
     file_system_.restrictions.ignores_case = seed % 3 == 2;
     model_ = {};
     backup_.reset();
-    has_unsaved_restore_ = has_copied_backup_over_ = lacks_state_ = false;
+    has_unsaved_restore_ = has_copied_backup_over_ = lacks_state_ = has_earlier_records_ = false;
     player_files_.clear();
     trace_.clear();
     components_ = {{"game", 0, 2}, {"moon", 0, 0}, {"hd", 1, 0}, {"textures", 1, 0}, {"voice", 0, SIZE_MAX}};
@@ -66,7 +67,7 @@ class ComponentModelTest : public TreeFixture {
   }
 
   void run_random_step(ModelComponent& component) {
-    const uint64_t choice = random_.sample_below(21);
+    const uint64_t choice = random_.sample_below(22);
     if (choice < 3) {
       publish_version(component);
       fetch_version(component, component.versions.back());
@@ -84,6 +85,8 @@ class ComponentModelTest : public TreeFixture {
       commit_versions();
     } else if (choice < 19) {
       backup_ && !sample_chance(4) ? restore_backup() : create_backup();
+    } else if (choice == 19) {
+      use_earlier_record(component);
     } else {
       write_player_file(component);
     }
@@ -125,7 +128,7 @@ class ComponentModelTest : public TreeFixture {
     ComponentArguments arguments;
     if (has_statement) {
       version.priority = sample_chance(6) ? 1 - component.priority : component.priority;
-      arguments = {"starfall", component.label, {}, *version.priority};
+      arguments = {"starfall", component.label, {}, version.priority};
       for (size_t index = 0; index < component.unstated_version_count; ++index)
         arguments.adopted_names.push_back(component.versions[index].manifest->name);
     }
@@ -171,7 +174,7 @@ class ComponentModelTest : public TreeFixture {
     Result<> result = run_command();
     for (size_t count = 0; !result && count < 2 * components_.size(); ++count) {
       const auto named = std::ranges::find_if(model_.installed, [&](const auto& item) {
-        return result.error().message.ends_with(fmt::format("fetch {} first", item.second.manifest->name));
+        return result.error().message.ends_with(fmt::format(" {} first", item.second.manifest->name));
       });
       if (result.error().code != ErrorCode::kConflict || named == model_.installed.end() ||
           !model_.is_component_damaged(named->first))
@@ -239,7 +242,7 @@ class ComponentModelTest : public TreeFixture {
     if (!model_.installed.contains(component.label)) return;
     commit_versions();
     const ModelVersion version = model_.installed.at(component.label);
-    const std::string name = version.priority ? "starfall/" + component.label : version.manifest->name;
+    const std::string name = get_installed_name(find_record(version).value());
     const auto run_uninstall = [&] {
       return uninstall_version(file_system_, kOutputPath, name).map([](const auto& /*paths*/) {});
     };
@@ -280,7 +283,7 @@ class ComponentModelTest : public TreeFixture {
 
   /// Only then does a copy of the output have all records.
   [[nodiscard]] bool is_output_portable() const {
-    return !has_unsaved_restore_ && model_.leftovers.empty() &&
+    return !has_unsaved_restore_ && !has_earlier_records_ && model_.leftovers.empty() &&
            std::ranges::any_of(model_.installed,
                                [](const auto& item) { return item.second.priority.has_value(); });
   }
@@ -340,6 +343,37 @@ class ComponentModelTest : public TreeFixture {
     player_files_ = list_player_files();
   }
 
+  /// Gives the component the record that release 0.4.0 writes, which has only its names.
+  void use_earlier_record(const ModelComponent& component) {
+    commit_versions();
+    const auto installed = model_.installed.find(component.label);
+    if (installed == model_.installed.end() || !installed->second.priority || has_unsaved_restore_ ||
+        !model_.leftovers.empty())
+      return;
+    const ModelVersion& version = installed->second;
+    note_step("earlier record", version.manifest->name);
+    const TreeIndex index = fetch_base(version.manifest).index;
+    const StateDirectory state = StateDirectory::open(disk, kOutputPath).value();
+    const Provenance earlier{.names = {version.manifest->name, "/channel/" + component.label},
+                             .is_from_earlier_release = true};
+    ASSERT_TRUE(write_version_record(state, find_record(version).value(), nullptr) &&
+                write_version_record(state, earlier, &index));
+    for (const auto& [path, entry] : version.files) model_.mark_damaged(path);
+    backup_.reset();
+    has_earlier_records_ = true;
+  }
+
+  std::optional<Provenance> find_record(const ModelVersion& version) {
+    const auto records = read_version_records(file_system_, kOutputPath);
+    for (const VersionRecord& record : records.value()) {
+      const Provenance& provenance = record.provenance;
+      if (provenance.version_name.empty() ? provenance.names.contains(version.manifest->name)
+                                          : provenance.version_name == version.manifest->name)
+        return provenance;
+    }
+    return std::nullopt;
+  }
+
   /// It adds a save, or edits or deletes a file of the component.
   void write_player_file(const ModelComponent& component) {
     if (!model_.installed.contains(component.label)) return;
@@ -388,13 +422,10 @@ class ComponentModelTest : public TreeFixture {
   }
 
   void expect_model_records() {
-    std::multiset<std::string> expected_names;
-    for (const auto& [label, version] : model_.installed) expected_names.insert(version.manifest->name);
-    const auto records = read_version_records(file_system_, kOutputPath);
-    ASSERT_TRUE(records) << records.error().message << trace_;
-    std::multiset<std::string> names;
-    for (const VersionRecord& record : *records) names.insert(record.provenance.version_name);
-    EXPECT_EQ(names, expected_names) << trace_;
+    EXPECT_EQ(read_version_records(file_system_, kOutputPath).value().size(), model_.installed.size())
+        << trace_;
+    for (const auto& [label, version] : model_.installed)
+      EXPECT_TRUE(find_record(version)) << "no record of " << version.manifest->name << trace_;
   }
 
   std::set<std::string> list_damaged_paths(const ModelVersion& version) {
@@ -428,6 +459,7 @@ class ComponentModelTest : public TreeFixture {
   OutputModel model_;
   std::optional<OutputModel> backup_;
   bool lacks_state_ = false;
+  bool has_earlier_records_ = false;
   bool has_unsaved_restore_ = false;
   bool has_copied_backup_over_ = false;
   std::set<std::string> player_files_;  ///< Their contents.

@@ -1,4 +1,4 @@
-// The disk space of the files that one component overrides in another.
+// The disk space of overridden files, and of replaced ones that cannot be deleted.
 #include <gmock/gmock.h>
 
 #include "tests/update/tree_fixture.hpp"
@@ -23,6 +23,22 @@ TEST_F(ComponentOverlayTest, SpaceCheckCountsTheCopiesIntoAndOutOfTheStore) {
     EXPECT_TRUE(install_version(version));
   }
   EXPECT_EQ(read_snapshot(disk), game);
+}
+
+TEST_F(ComponentOverlayTest, PublishedFileThatCannotBeDeletedIsNotDisplaced) {
+  const Snapshot files = make_directory_snapshot({{"game", {EntryType::kFile, "new"}}});
+  ASSERT_TRUE(install_version(publish_tree(make_directory_snapshot({{"game", {EntryType::kFile, "old"}}}))));
+  const Version version = publish_tree(files);
+  disk.set_fault_injector([](testbed::DiskOperation operation, const std::filesystem::path& path) {
+    return operation == testbed::DiskOperation::kRemove && path.filename().string().starts_with("old-")
+               ? testbed::DiskFault::kIoError
+               : testbed::DiskFault::kNone;
+  });
+  expect_installation(version, files);
+  EXPECT_FALSE(disk.get_status("/games/output.rankcast/displaced").value());
+  disk.set_fault_injector({});
+  expect_installation(version, files);
+  for (const auto& [path, entry] : read_snapshot(disk, "/games")) EXPECT_NE(entry.bytes, "old") << path;
 }
 
 }  // namespace

@@ -8,6 +8,30 @@ namespace {
 /// Bounds the time between the check of a backup and its deletion.
 constexpr size_t kBackupsPerDeletion = 4096;
 
+/// It has the published files that could not be deleted, such as a running program on Windows.
+std::filesystem::path get_trash_directory(const StagingLocations& locations) {
+  return locations.get_state_location().directory.parent_path() / "trash";
+}
+
+void empty_trash(FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto status = file_system.get_link_status(directory);
+  const auto names = status && *status && (*status)->is_directory ? file_system.list_directory(directory)
+                                                                  : std::vector<std::string>();
+  if (!names) return;
+  for (const std::string& name : *names) std::ignore = file_system.remove_file(directory / name);
+  if (status && *status) std::ignore = file_system.remove_empty_directory(directory);
+}
+
+Result<> move_to_trash(FileSystem& file_system, const std::filesystem::path& source,
+                       const std::filesystem::path& directory) {
+  RANKCAST_RETURN_IF_ERROR(file_system.create_directories(directory));
+  for (size_t number = 1;; ++number) {
+    const Result<bool> is_renamed = file_system.rename_without_replacing(
+        source, directory / fmt::format("{}.{}", source.filename().string(), number));
+    if (is_renamed != false) return is_renamed.map([](bool /*is_renamed*/) {});
+  }
+}
+
 /// Precedes a rename, after which the change time no longer reveals a writer that has restored the other
 /// time.
 void discard_changed_times(const FileStatus& status, std::optional<FileTimes>& verified_times) {
@@ -60,6 +84,7 @@ Result<> OutputEditor::delete_new_files(bool includes_installed_files) {
 }
 
 Result<> OutputEditor::delete_backups() {
+  empty_trash(*file_system_, get_trash_directory(*locations_));
   RANKCAST_RETURN_IF_ERROR(
       run_removal_steps(EntryKind::kOther, Order::kParentsLast, &OutputEditor::delete_backup));
   const auto is_directory = [](const Removal& removal) {
@@ -248,7 +273,7 @@ void OutputEditor::delete_checked_backups() {
   for (const Removal* removal : deletable_backups_) paths.push_back(get_backup_path(*removal));
   const std::vector<Result<>> results = file_system_->remove_files(paths);
   for (size_t index = 0; index < paths.size(); ++index) {
-    if (!results[index])
+    if (!results[index] && !move_to_trash(*file_system_, paths[index], get_trash_directory(*locations_)))
       std::ignore = locations_->displace_entry(*file_system_, paths[index], deletable_backups_[index]->path);
   }
   deletable_backups_.clear();

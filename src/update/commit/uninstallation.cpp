@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include "update/commit/directory_commit.hpp"
+#include "update/commit/partial_downloads.hpp"
 #include "update/commit/staging_planner.hpp"
 #include "update/commit/version_commit.hpp"
 #include "update/plan/change_planner.hpp"
+#include "update/preload/preload_set.hpp"
 
 namespace rankcast {
 namespace {
@@ -34,6 +36,29 @@ Result<> check_earlier_record(const Provenance& provenance, const InstalledVersi
                     get_installed_name(provenance));
 }
 
+/// Removes the component's preload and unfinished download, unless a preload is running.
+void remove_pending_downloads(const StateDirectory& state, StagingLocations& locations,
+                              const Provenance& provenance) {
+  FileSystem& file_system = state.get_file_system();
+  for (const PartialDownload& download : read_partial_downloads(state)) {
+    if (supersedes_pending_version(provenance, download.provenance))
+      std::ignore = file_system.remove_file(download.record_path);
+  }
+  std::ignore = remove_unlisted_entries(state, locations);
+  const auto lock = StateDirectory::lock_preload_files(file_system, state.get_output_path());
+  if (!lock || !*lock) return;
+  PreloadSet preloads(file_system, state.get_output_path());
+  preloads.open_existing_stores();
+  for (const auto& store : preloads.get_stores()) {
+    const PreloadSource source = store->get_source();
+    if (provenance.statement && !source.component_name.empty()
+            ? source.component_name == provenance.statement->get_name()
+            : !source.requested_name.empty() && source.requested_name == provenance.requested_name)
+      store->remove_files();
+  }
+  (*lock)->remove_files();
+}
+
 /// An uninstall is the update to a version without entries.
 Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& locations,
                                const std::string& name) {
@@ -49,7 +74,6 @@ Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(check_recorded_mount_points(file_system, output_path, *installed));
   const Result<LocalRoot> root = find_local_root(file_system, output_path, *installed, index);
   RANKCAST_RETURN_IF_ERROR(root);
-
   CommitPlan plan{.name = name,
                   .provenance = *provenance,
                   .root = *root,
@@ -59,7 +83,9 @@ Result<> commit_uninstallation(const StateDirectory& state, StagingLocations& lo
   RANKCAST_RETURN_IF_ERROR(plan_changes(file_system, local, *installed, plan));
   RANKCAST_RETURN_IF_ERROR(choose_locations(
       *file_system.confine_changes(output_path, root->relocated_directories), locations, index.files, plan));
-  return commit_version(state, locations, index, plan);
+  return commit_version(state, locations, index, plan).map([&] {
+    remove_pending_downloads(state, locations, *provenance);
+  });
 }
 
 }  // namespace

@@ -57,7 +57,8 @@ class DirectoryInstallation final : public Installation {
 
   [[nodiscard]] bool may_have_unrecorded_version(const LocalTree& local) const override {
     return provenance_.statement && !provenance_.statement->predecessors.empty() &&
-           installed_.replaced.empty() && !plan_.has_mixed_versions && has_unrecorded_files(local);
+           installed_.replaced.empty() && !plan_.has_mixed_versions &&
+           (has_unrecorded_files(local) || has_unrecorded_part(local));
   }
 
   Result<> adopt_versions(std::span<const AdoptedVersion> versions) override {
@@ -424,6 +425,18 @@ class DirectoryInstallation final : public Installation {
         return true;
     }
     return false;
+  }
+
+  /// Returns whether the output has some of the version's files without a record, and lacks others. The index
+  /// no longer shows the other files of a distant version.
+  [[nodiscard]] bool has_unrecorded_part(const LocalTree& local) const {
+    bool has_file = false;
+    bool lacks_file = false;
+    for (const TreeEntry& entry : index_->files.get_entries()) {
+      if (!is_file_type(entry.type) || is_path_listed(installed_.others, entry.get_path())) continue;
+      (local.get_entry(index_->files.get_entry_index(entry)).has_same_content ? has_file : lacks_file) = true;
+    }
+    return has_file && lacks_file;
   }
 
   /// Returns the name of an installed version that can be of the same component, although nothing states it.

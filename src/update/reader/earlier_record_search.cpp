@@ -11,9 +11,12 @@ namespace {
 /// Of each record. A name costs a lookup, a footer and, if it has a statement, an index.
 constexpr size_t kMaxRecordedNameCount = 32;
 
+/// The file system can ignore case.
 bool shares_file(const FileTable& left, const FileTable& right) {
+  PathList paths;
+  for (const TreeEntry& entry : right.get_entries()) paths.insert(convert_to_lower_case(entry.get_path()));
   return std::ranges::any_of(left.get_entries(), [&](const TreeEntry& entry) {
-    return entry.type != EntryType::kDirectory && right.find_entry(entry.get_path());
+    return entry.type != EntryType::kDirectory && paths.contains(convert_to_lower_case(entry.get_path()));
   });
 }
 

@@ -44,8 +44,9 @@ Result<bool> is_record_present(FileSystem& file_system, const std::filesystem::p
     const auto status = inspector.get_status(path);
     RANKCAST_RETURN_IF_ERROR(status);
     if (!*status) continue;
-    Result<bool> is_present =
-        others->empty() ? true : has_local_content(file_system, output_path / path, content, cache);
+    Result<bool> is_present = others->empty()
+                                  ? (*status)->is_symbolic_link || (*status)->size_bytes == content.size_bytes
+                                  : has_local_content(file_system, output_path / path, content, cache);
     if (is_present != false) return is_present;
   }
   if (has_detached_directory(file_system, output_path, record)) return true;
