@@ -75,6 +75,15 @@ bool has_file_system_type(int descriptor, uint32_t type) {
   return last_type == type;
 }
 
+/// Repeats `read` once after an error of the device, which its callers take for damaged data. One such error
+/// can come from a bus reset or a file server.
+template <class Read>
+std::invoke_result_t<Read> repeat_failed_read(const Read& read) {
+  auto result = read();
+  if (!result && result.error().file_cause == FileErrorCause::kDamagedData) return read();
+  return result;
+}
+
 Result<> check_system_call(int result, std::string_view operation, const Path& path) {
   if (result < 0) return make_file_error(operation, path);
   return {};
@@ -136,30 +145,35 @@ struct stat to_stat(const struct statx& source) {
   return status;
 }
 
+template <class SystemCall>
+Result<std::optional<FileStatus>> read_status(const SystemCall& system_call, const Path& path) {
+  struct stat status = {};
+  if (system_call(path.c_str(), &status) == 0) return to_file_status(status);
+  if (errno == ENOENT) return std::nullopt;
+  return make_file_error("stat", path);
+}
+
+Result<std::vector<std::string>> read_directory_names(const Path& path) {
+  std::vector<std::string> names;
+  // std::filesystem::directory_iterator calls std::terminate() if an allocation fails.
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory_path(path).c_str()),
+                                                      ::closedir);
+  if (!directory) return make_file_error("list directory", path);
+  for (errno = 0; const dirent* entry = ::readdir(directory.get()); errno = 0) {
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+  }
+  if (errno != 0) return make_file_error("list directory", path);
+  std::ranges::sort(names);
+  return names;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, Path path, SyncSupport sync_support)
       : descriptor_(std::move(descriptor)), path_(std::move(path)), sync_support_(sync_support) {}
 
   Result<size_t> read_at(uint64_t offset, MutableByteSpan destination) override {
-    size_t total_bytes = 0;
-    while (total_bytes < destination.size()) {
-      const bool is_direct = is_direct_;
-      const auto read_range = is_direct ? pread_direct : ::pread;
-      const ssize_t size_bytes = TEMP_FAILURE_RETRY(read_range(descriptor_.get(), &destination[total_bytes],
-                                                               destination.size() - total_bytes,
-                                                               static_cast<off_t>(offset + total_bytes)));
-      // A file system can accept O_DIRECT, and then require a larger alignment than pread_direct() has.
-      if (size_bytes < 0 && errno == EINVAL && is_direct && ::fcntl(descriptor_.get(), F_SETFL, 0) == 0) {
-        is_direct_ = false;
-        posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
-        continue;
-      }
-      if (size_bytes < 0) return make_file_error("read", path_);
-      if (size_bytes == 0) break;
-      total_bytes += static_cast<size_t>(size_bytes);
-    }
-    return total_bytes;
+    return repeat_failed_read([&] { return read_once(offset, destination); });
   }
 
   Result<> write_at(uint64_t offset, ByteSpan source) override {
@@ -272,6 +286,27 @@ class PosixFile final : public File {
   }
 
  private:
+  Result<size_t> read_once(uint64_t offset, MutableByteSpan destination) {
+    size_t total_bytes = 0;
+    while (total_bytes < destination.size()) {
+      const bool is_direct = is_direct_;
+      const auto read_range = is_direct ? pread_direct : ::pread;
+      const ssize_t size_bytes = TEMP_FAILURE_RETRY(read_range(descriptor_.get(), &destination[total_bytes],
+                                                               destination.size() - total_bytes,
+                                                               static_cast<off_t>(offset + total_bytes)));
+      // A file system can accept O_DIRECT, and then require a larger alignment than pread_direct() has.
+      if (size_bytes < 0 && errno == EINVAL && is_direct && ::fcntl(descriptor_.get(), F_SETFL, 0) == 0) {
+        is_direct_ = false;
+        posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+        continue;
+      }
+      if (size_bytes < 0) return make_file_error("read", path_);
+      if (size_bytes == 0) break;
+      total_bytes += static_cast<size_t>(size_bytes);
+    }
+    return total_bytes;
+  }
+
   FileDescriptor descriptor_;
   FileLock lock_{descriptor_.get()};
   Path path_;
@@ -322,7 +357,8 @@ std::shared_ptr<FileSystem> PosixFileSystem::confine_changes(
 }
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_file(const Path& path, OpenMode mode) {
-  return open_posix_file(pinner_, path, mode, sync_support_, 0, DEFFILEMODE);
+  return repeat_failed_read(
+      [&] { return open_posix_file(pinner_, path, mode, sync_support_, 0, DEFFILEMODE); });
 }
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path& path, OpenMode mode,
@@ -331,7 +367,8 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_replacement_file(const Path&
   const mode_t permissions = ::stat(destination.c_str(), &status) == 0
                                  ? (status.st_mode & S_IXUSR) | S_IRUSR | S_IWUSR
                                  : DEFFILEMODE;
-  return open_posix_file(pinner_, path, mode, sync_support_, O_NOFOLLOW, permissions);
+  return repeat_failed_read(
+      [&] { return open_posix_file(pinner_, path, mode, sync_support_, O_NOFOLLOW, permissions); });
 }
 
 Result<std::string> PosixFileSystem::read_text_file(const Path& path) {
@@ -339,17 +376,11 @@ Result<std::string> PosixFileSystem::read_text_file(const Path& path) {
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_status(const Path& path) {
-  struct stat status = {};
-  if (::stat(get_directory_path(path).c_str(), &status) == 0) return to_file_status(status);
-  if (errno == ENOENT) return std::nullopt;
-  return make_file_error("stat", path);
+  return repeat_failed_read([&] { return read_status(::stat, get_directory_path(path)); });
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_link_status(const Path& path) {
-  struct stat status = {};
-  if (::lstat(path.c_str(), &status) == 0) return to_file_status(status);
-  if (errno == ENOENT) return std::nullopt;
-  return make_file_error("stat", path);
+  return repeat_failed_read([&] { return read_status(::lstat, path); });
 }
 
 Result<std::optional<FileStatus>> PosixFileSystem::get_uncached_link_status(const Path& path) {
@@ -363,10 +394,12 @@ Result<std::optional<FileStatus>> PosixFileSystem::get_uncached_link_status(cons
 }
 
 Result<std::string> PosixFileSystem::read_link(const Path& path) {
-  std::error_code error;
-  std::string target = std::filesystem::read_symlink(path, error);
-  if (error) return make_file_error("read the link", path, error.value());
-  return target;
+  return repeat_failed_read([&]() -> Result<std::string> {
+    std::error_code error;
+    std::string target = std::filesystem::read_symlink(path, error);
+    if (error) return make_file_error("read the link", path, error.value());
+    return target;
+  });
 }
 
 Result<> PosixFileSystem::create_link(const Path& path, const std::string& target) {
@@ -433,17 +466,7 @@ std::optional<uint64_t> PosixFileSystem::get_free_space(const Path& directory) {
 }
 
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const Path& path) {
-  std::vector<std::string> names;
-  // std::filesystem::directory_iterator calls std::terminate() if an allocation fails.
-  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(get_directory_path(path).c_str()),
-                                                      ::closedir);
-  if (!directory) return make_file_error("list directory", path);
-  for (errno = 0; const dirent* entry = ::readdir(directory.get()); errno = 0) {
-    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
-  }
-  if (errno != 0) return make_file_error("list directory", path);
-  std::ranges::sort(names);
-  return names;
+  return repeat_failed_read([&] { return read_directory_names(path); });
 }
 
 Result<> PosixFileSystem::create_directories(const Path& path) {

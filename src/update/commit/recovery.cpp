@@ -3,13 +3,22 @@
 namespace rankcast {
 
 Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesystem::path& output_path) {
-  const auto phase = CommitLog(file_system, StateDirectory::find_path(file_system, output_path)).find_phase();
+  const auto state_path = StateDirectory::find_checked_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state_path);
+  const auto phase = CommitLog(file_system, *state_path).find_phase();
   // A player can have access to the output only. The marker then shows whether it is whole.
   if (!phase && phase.error().file_cause == FileErrorCause::kAccessDenied &&
       file_system.get_link_status(output_path / kUpdateMarkerName) == std::nullopt)
     return RecoveryReport();
   RANKCAST_RETURN_IF_ERROR(phase);
-  if (!*phase && !has_unfinished_commit(file_system, output_path)) return RecoveryReport();
+  if (!*phase) {
+    const auto status = file_system.get_status(output_path);
+    if (status && !status->value_or(FileStatus()).is_directory) return RecoveryReport();
+    RANKCAST_RETURN_IF_ERROR(status);
+    const auto marker = file_system.get_link_status(output_path / kUpdateMarkerName);
+    RANKCAST_RETURN_IF_ERROR(marker);
+    if (!*marker) return RecoveryReport();
+  }
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);

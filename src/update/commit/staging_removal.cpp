@@ -92,15 +92,16 @@ Result<> remove_partial_fetch(FileSystem& file_system, const std::filesystem::pa
                                 ? nullptr
                                 : StateDirectory::lock_existing_preload(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(preload_lock);
-  const std::filesystem::path state_path = StateDirectory::find_path(file_system, output_path);
+  const auto state_path = StateDirectory::find_checked_path(file_system, output_path);
+  RANKCAST_RETURN_IF_ERROR(state_path);
   Result<> result;
   if (scope != RemovalScope::kStagingRecords) result = remove_staged_file(file_system, output_path, fetch_id);
   result = result.and_then([&] {
-    return clear_state_directory(file_system, output_path, state_path, scope, is_removed,
+    return clear_state_directory(file_system, output_path, *state_path, scope, is_removed,
                                  preload_lock->get());
   });
   if (*preload_lock) (*preload_lock)->remove_files();
-  if (!result || state_path.parent_path() != output_path) return result;
+  if (!result || state_path->parent_path() != output_path) return result;
   // The state directory has moved into the output. The former one need not be writable.
   std::ignore = clear_state_directory(file_system, output_path,
                                       make_staging_path(output_path, kReservedPathPrefix), scope, is_removed);

@@ -97,7 +97,9 @@ std::string get_installed_name(const Provenance& provenance) {
 Result<std::vector<std::string>> uninstall_version(FileSystem& file_system,
                                                    const std::filesystem::path& output_path,
                                                    const std::string& name) {
-  if (!file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus()).is_directory)
+  const auto status = file_system.get_status(output_path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!status->value_or(FileStatus()).is_directory)
     return make_error(ErrorCode::kNotFound, "{} is not a directory", output_path.string());
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);

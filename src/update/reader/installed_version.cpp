@@ -31,6 +31,15 @@ std::optional<VersionIdentity> find_recorded_identity(FileSystem& file_system,
   return std::nullopt;
 }
 
+/// An update replaces a file that is damaged or that it may not read, whichever version that has.
+template <class Value>
+Result<> check_file_access(const Result<Value>& result) {
+  if (result || result.error().file_cause == FileErrorCause::kDamagedData ||
+      result.error().file_cause == FileErrorCause::kAccessDenied)
+    return {};
+  return tl::unexpected(result.error());
+}
+
 void continue_identity_search(DiskTasks& tasks, const std::shared_ptr<IdentitySearch>& search) {
   if (!search->file) {
     search->handler(search->identity);
@@ -38,14 +47,15 @@ void continue_identity_search(DiskTasks& tasks, const std::shared_ptr<IdentitySe
   }
   const auto hash_block = [search] {
     search->block.resize(kIdentityBlockBytes);
-    const size_t size_bytes = search->file->read_at(search->offset, search->block).value_or(0);
+    const Result<size_t> result = search->file->read_at(search->offset, search->block);
+    const size_t size_bytes = result.value_or(0);
     search->hash.add_bytes(ByteSpan(search->block).first(size_bytes));
     search->offset += size_bytes;
     if (size_bytes < kIdentityBlockBytes) {
       search->identity = identify_file_version(search->hash.finish_digest());
       search->file = nullptr;
     }
-    return Result<>();
+    return check_file_access(result);
   };
   tasks.run_task(DiskQueue::kHash, hash_block,
                  [&tasks, search](TimePoint /*now*/) { continue_identity_search(tasks, search); });
@@ -58,11 +68,14 @@ void identify_installed_version(DiskTasks& tasks, const RemoteTree& target, File
   const auto search = std::make_shared<IdentitySearch>();
   search->handler = std::move(handler);
   const auto inspect_output = [&target, &file_system, output_path, search] {
-    const FileStatus status =
-        file_system.get_status(output_path).value_or(std::nullopt).value_or(FileStatus());
-    if (status.is_regular_file)
-      search->file = file_system.open_file(output_path, OpenMode::kRead).value_or(nullptr);
-    if (!status.is_directory) return Result<>();
+    const auto result = file_system.get_status(output_path);
+    const FileStatus status = result.value_or(std::nullopt).value_or(FileStatus());
+    if (status.is_regular_file) {
+      const auto file = file_system.open_file(output_path, OpenMode::kRead);
+      search->file = file.value_or(nullptr);
+      return check_file_access(file);
+    }
+    if (!status.is_directory) return check_file_access(result);
     // A copied output has no cached index, and a restored one has that of a later version.
     search->identity = find_recorded_identity(file_system, output_path, target.get_footer().statement);
     if (search->identity) return Result<>();
