@@ -17,6 +17,8 @@ constexpr size_t kRecordsPerRead = 4096;
 constexpr Duration kDiskProgressTimeout = 2s;
 constexpr Duration kDiskReadTimeout = 10s;
 
+constexpr Duration kErasureRetryDelay = 1s;
+
 uint64_t get_record_offset(uint64_t slot_index) { return kDiskHeaderBytes + (slot_index * kSlotRecordBytes); }
 
 Result<> truncate_file(File& file, uint64_t max_size_bytes) {
@@ -278,18 +280,27 @@ void DiskCache::remove_generation(const GenerationKey& key) {
   if (const std::optional<Slot> slot = index_.remove_value(key)) unerased_slots_.push_back(slot->index);
 }
 
-void DiskCache::erase_next_slot() {
-  if (is_erasing_ || unerased_slots_.empty()) return;
+TimePoint DiskCache::erase_next_slot(TimePoint now) {
+  if (is_erasing_ || unerased_slots_.empty()) return kNoDeadline;
+  if (now < erasure_retry_time_) return erasure_retry_time_;
   is_erasing_ = true;
   const SlotIndex slot_index = free_slots_.emplace_back(unerased_slots_.back());
   unerased_slots_.pop_back();
   const auto result = std::make_shared<Result<>>();
   executor_->submit_task(
       slot_index % kQueueCount, [this, result, slot_index] { *result = erase_slot(slot_index); },
-      [this, result](TimePoint) {
+      [this, result, slot_index](TimePoint completion_time) {
         is_erasing_ = false;
-        if (!*result) record_io_error(result->error());
+        if (*result) return;
+        record_io_error(result->error());
+        erasure_retry_time_ = completion_time + kErasureRetryDelay;
+        // A write that has taken the slot replaces all its bytes, or returns it to `unerased_slots_`.
+        if (free_slots_.empty() || free_slots_.back() != slot_index) return;
+        free_slots_.pop_back();
+        // It is repeated last, so that a bad block does not delay the other slots.
+        unerased_slots_.insert(unerased_slots_.begin(), slot_index);
       });
+  return kNoDeadline;
 }
 
 bool DiskCache::remove_withdrawn_generations() {

@@ -64,8 +64,9 @@ class DiskCache {
   void set_protected_keys(KeyPredicate is_protected) { index_.set_protected_keys(std::move(is_protected)); }
 
   /// Starts to erase one unused slot, unless another erasure is running. Call it after every completion. With
-  /// one erasure at a time, reads never queue behind a large content.
-  void erase_next_slot();
+  /// one erasure at a time, reads never queue behind a large content. Returns when to repeat a failed
+  /// erasure.
+  TimePoint erase_next_slot(TimePoint now);
 
   /// Returns how many more writes may be queued. A slow disk loses writes instead of delaying consoles.
   [[nodiscard]] size_t get_free_write_count() const { return max_pending_writes_ - pending_writes_.size(); }
@@ -131,6 +132,7 @@ class DiskCache {
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> unerased_slots_;  ///< Unused, but they can still hold bytes of a content.
   bool is_erasing_ = false;
+  TimePoint erasure_retry_time_ = TimePoint::min();
   std::array<TaskQueue, kQueueCount> queues_;
   size_t expired_read_count_ = 0;                ///< Of all queues.
   std::list<GenerationPointer> pending_writes_;  ///< Not owned by the tasks, which can outlive the budget.

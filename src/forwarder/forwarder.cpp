@@ -40,7 +40,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   if (disk_cache_ != nullptr) {
     if (disk_cache_->remove_withdrawn_generations()) deadline = now;
     disk_cache_->expire_reads(now);
-    disk_cache_->erase_next_slot();
+    deadline = std::min(deadline, disk_cache_->erase_next_slot(now));
   }
   if (record_file_) deadline = std::min(deadline, record_file_->poll(now));
   if (head_file_) deadline = std::min(deadline, head_file_->poll(now));

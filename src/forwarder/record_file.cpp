@@ -10,6 +10,7 @@ namespace {
 
 /// Each write replaces the whole file, so a series of publishes must not cause one each.
 constexpr Duration kMinWriteInterval = 1s;
+constexpr Duration kWriteRetryDelay = 5s;
 
 Result<std::vector<NameRecord>> read_records(FileSystem& file_system, const std::filesystem::path& path) {
   const Result<Bytes> bytes = read_whole_file(file_system, path);
@@ -59,17 +60,23 @@ void RecordFile::start_write(TimePoint now) {
   state_ = State::kBusy;
   earliest_write_time_ = now + kMinWriteInterval;
   written_revision_ = routing_->get_catalog().get_revision();
+  const auto result = std::make_shared<Result<>>();
   executor_->submit_task(
       0,
-      [this, records = routing_->get_catalog().list_records()] {
-        const Result<> result = replace_whole_file(*file_system_, path_, encode_record_file(records));
-        if (result) return;
+      [this, result, records = routing_->get_catalog().list_records()] {
+        *result = replace_whole_file(*file_system_, path_, encode_record_file(records));
+        if (*result) return;
         // The previous file could have the manifest of a withdrawn content.
         const bool is_removed = file_system_->remove_file(path_).has_value();
-        spdlog::warn("disk cache: {}; {} is {}", result.error().message, path_.string(),
+        spdlog::warn("disk cache: {}; {} is {}", result->error().message, path_.string(),
                      is_removed ? "removed" : "outdated");
       },
-      [this](TimePoint) { state_ = State::kCovered; });
+      [this, result](TimePoint completion_time) {
+        state_ = State::kCovered;
+        if (*result) return;
+        written_revision_.reset();
+        write_time_ = std::min(write_time_, completion_time + kWriteRetryDelay);
+      });
 }
 
 }  // namespace rankcast

@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kIndexPath = "/cache/rankcast-cache.index";
 constexpr const char* kDataPath = "/cache/rankcast-cache.data";
+constexpr const char* kStoredRecordsPath = "/cache/rankcast-cache.records";
 
 /// The content has 10 MiB, the memory tier 4 MiB and the disk tier 16 MiB.
 class DiskCacheTest : public RouterNetworkTest {
@@ -190,6 +191,34 @@ TEST_F(DiskCacheTest, ContinuesWithoutFailedDisk) {
   router_disk.set_fault_injector([](auto, const auto&) { return testbed::DiskFault::kIoError; });
   EXPECT_GT(measure_fetch_copies(), 0.5);
   EXPECT_GT(router.get_metric("rankcast_disk_cache_io_errors_total"), 0);
+}
+
+TEST_F(DiskCacheTest, RepeatsFailedErasures) {
+  measure_fetch_copies();
+  router_disk.set_fault_injector([](auto, const auto&) { return testbed::DiskFault::kIoError; });
+  router.router->set_trust_store({});
+  network.run_for(10s);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_pending_erasures"), 41);
+  EXPECT_LT(router.get_metric("rankcast_disk_cache_io_errors_total"), 20);
+  router_disk.set_fault_injector({});
+  network.run_for(3s);
+  EXPECT_EQ(router.get_metric("rankcast_disk_cache_pending_erasures"), 0);
+  const Bytes data = router_disk.read_file(kDataPath).value();
+  EXPECT_EQ(std::ranges::count(data, 0), data.size());
+}
+
+TEST_F(DiskCacheTest, RepeatsAFailedWriteOfTheRecords) {
+  router_disk.set_fault_injector([](auto operation, const std::filesystem::path& path) {
+    return operation == testbed::DiskOperation::kWrite && path.string().starts_with(kStoredRecordsPath)
+               ? testbed::DiskFault::kNoSpace
+               : testbed::DiskFault::kNone;
+  });
+  restart_router(router);
+  network.run_for(10s);
+  ASSERT_FALSE(router_disk.read_file(kStoredRecordsPath));
+  router_disk.set_fault_injector({});
+  network.run_for(6s);
+  EXPECT_TRUE(router_disk.read_file(kStoredRecordsPath));
 }
 
 TEST_F(DiskCacheTest, ShrinksToSmallerCapacity) {
