@@ -56,6 +56,7 @@ class Daemon final : private AdminSource {
     Result<std::unique_ptr<DaemonService>> service = create_service(
         {.config = initial_config_,
          .listen_address = listen_address_,
+         .has_shared_admin_port = has_shared_admin_port_,
          .faces = make_face_options(role_, initial_config_.identity),
          .file_system = file_system_,
          .executor = executor_,

@@ -31,7 +31,8 @@ class DaemonService {
 /// The resources of a service. The references are valid for its lifetime.
 struct DaemonContext {
   const DaemonConfig& config;
-  SocketAddress listen_address;  ///< With the port that the kernel has assigned.
+  SocketAddress listen_address;        ///< With the port that the kernel has assigned.
+  bool has_shared_admin_port = false;  ///< Clients can read the admin endpoint.
   FaceTableOptions faces;
   FileSystem& file_system;
   Executor& executor;  ///< Runs its completions on worker 0.

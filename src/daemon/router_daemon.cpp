@@ -41,7 +41,8 @@ constexpr size_t kMaxExtraPrefaultThreadCount = 3;
 
 class RouterService final : public DaemonService {
  public:
-  explicit RouterService(std::unique_ptr<Router> router) : router_(std::move(router)) {
+  RouterService(std::unique_ptr<Router> router, ListingAudience metric_audience)
+      : router_(std::move(router)), metric_audience_(metric_audience) {
     while (prefault_threads_.size() < std::min(router_->get_worker_count() / 2, kMaxExtraPrefaultThreadCount))
       prefault_threads_.emplace_back(prefault_coding_buffers);
   }
@@ -57,7 +58,7 @@ class RouterService final : public DaemonService {
 
   void collect_metrics(size_t worker_index, MetricList& metrics) override {
     router_->get_worker(worker_index).collect_metrics(metrics);
-    if (worker_index == 0) router_->collect_name_metrics(get_current_time(), metrics);
+    if (worker_index == 0) router_->collect_name_metrics(get_current_time(), metric_audience_, metrics);
   }
 
   void set_identity(size_t worker_index, const IdentityPointer& identity) override {
@@ -66,6 +67,7 @@ class RouterService final : public DaemonService {
 
  private:
   std::unique_ptr<Router> router_;
+  ListingAudience metric_audience_;
   std::vector<std::jthread> prefault_threads_;
 };
 
@@ -164,7 +166,9 @@ Result<> run_router_daemon(const DaemonArguments& arguments,
     Result<std::unique_ptr<Router>> router = create_router_within_limits(options, context);
     RANKCAST_RETURN_IF_ERROR(router);
     add_socket_threads(context, options.worker_count);
-    return std::make_unique<RouterService>(std::move(*router));
+    return std::make_unique<RouterService>(std::move(*router), context.has_shared_admin_port
+                                                                   ? ListingAudience::kClient
+                                                                   : ListingAudience::kPublisher);
   };
   return run_daemon(Role::kRouter, arguments, create_service);
 }

@@ -9,6 +9,7 @@
 #include "base/node.hpp"
 #include "control_plane/service_error.hpp"
 #include "forwarder/router_options.hpp"
+#include "names/catalog_listing.hpp"
 
 namespace rankcast {
 
@@ -49,8 +50,8 @@ class Router {
   [[nodiscard]] nlohmann::json get_status() const;
   [[nodiscard]] std::vector<ServiceError> list_service_errors() const;
 
-  /// Adds the series of the names that are used most. It searches the caches.
-  void collect_name_metrics(TimePoint now, MetricList& metrics) const;
+  /// Adds the series of the most used names that `audience` may list. It searches the caches.
+  void collect_name_metrics(TimePoint now, ListingAudience audience, MetricList& metrics) const;
 
  private:
   struct State;

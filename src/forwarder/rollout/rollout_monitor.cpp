@@ -146,12 +146,14 @@ void RolloutMonitor::measure_limit(TimePoint now, RouterStatus& status) const {
   }
 }
 
-void RolloutMonitor::collect_name_metrics(TimePoint now, MetricList& metrics) const {
+void RolloutMonitor::collect_name_metrics(TimePoint now, ListingAudience audience,
+                                          MetricList& metrics) const {
   collect_usage_metrics(total_usage_, "rankcast_console", {}, metrics);
   const std::map<ContentId, ContentFetches> contents = fetches_.list_contents(now);
   std::vector<std::pair<std::shared_ptr<const Manifest>, const ContentFetches*>> rows;
   for (const auto& [content_id, fetches] : contents) {
-    if (auto manifest = catalog_->find_named_manifest(content_id))
+    auto manifest = catalog_->find_named_manifest(content_id);
+    if (manifest && !list_visible_records(*catalog_, manifest->name, "/", audience).empty())
       rows.emplace_back(std::move(manifest), &fetches);
   }
   std::ranges::sort(rows, std::greater(), [](const auto& row) {

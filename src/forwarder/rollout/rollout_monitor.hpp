@@ -5,6 +5,7 @@
 #include "discovery/load_meter.hpp"
 #include "forwarder/prefetch_service.hpp"
 #include "forwarder/rollout/fetch_tracker.hpp"
+#include "names/catalog_listing.hpp"
 #include "rollout/router_status.hpp"
 #include "rollout/survey_relay.hpp"
 
@@ -24,8 +25,9 @@ class RolloutMonitor {
   TimePoint poll(TimePoint now) { return relay_.poll(now); }
   void collect_metrics(MetricList& metrics) const { relay_.collect_metrics(metrics); }
 
-  /// Adds the series of the most used names. It searches the caches, so it is slower than collect_metrics().
-  void collect_name_metrics(TimePoint now, MetricList& metrics) const;
+  /// Adds the series of the most used names that `audience` may list. It searches the caches, so it is slower
+  /// than collect_metrics().
+  void collect_name_metrics(TimePoint now, ListingAudience audience, MetricList& metrics) const;
 
  private:
   Bytes answer_survey(TimePoint now, const SurveyRequest& request);
