@@ -31,7 +31,8 @@ Bytes encode_object(const MirrorContentFiles& files, const ObjectGenerations& ge
 
 class ContentExport::Output final : public FetchOutput {
  public:
-  Output(const ContentExport& owner, Executor& executor) : owner_(&owner), tasks_(executor) {}
+  Output(const ContentExport& owner, Executor& executor, std::vector<GenerationRange> objects)
+      : owner_(&owner), objects_(std::move(objects)), tasks_(executor) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
                      FetchOutputListener& listener) override {
@@ -39,8 +40,8 @@ class ContentExport::Output final : public FetchOutput {
     tasks_.discard_completions();
     partial_objects_.clear();
     pending_count_ = 0;
-    missing_count_ = owner_->missing_objects_.size();
-    for (const GenerationRange& object : owner_->missing_objects_) {
+    missing_count_ = objects_.size();
+    for (const GenerationRange& object : objects_) {
       const GenerationSet published = owner_->list_published(object);
       for (const auto& [begin, end] : published.get_ranges())
         listener.request_content_range(owner_->content_, begin, end);
@@ -86,6 +87,7 @@ class ContentExport::Output final : public FetchOutput {
   }
 
   const ContentExport* owner_;
+  std::vector<GenerationRange> objects_;
   TaskScope tasks_;
   FetchOutputListener* listener_ = nullptr;
   std::map<GenerationIndex, ObjectGenerations> partial_objects_;
@@ -133,12 +135,12 @@ Result<> ContentExport::store_state(const HoleState& state) {
   return replace_whole_file(*file_system_, get_state_path(), bytes);
 }
 
-Result<bool> ContentExport::prepare_object(GenerationRange object, const HoleState& old_state) {
+Result<GenerationSet> ContentExport::prepare_object(GenerationRange object, const HoleState& old_state) {
   const std::filesystem::path path = root_ / files_.get_object_path(object.begin);
   const GenerationSet published = list_published(object);
   const auto status = file_system_->get_status(path);
   RANKCAST_RETURN_IF_ERROR(status);
-  if (!*status) return false;
+  if (!*status) return published;
   GenerationSet withdrawn = GenerationSet{object}.subtract_set(published);
   if (old_state.are_erased) withdrawn = withdrawn.subtract_set(old_state.holes);
   // An erasure in place leaves the other generations readable at all times.
@@ -149,11 +151,12 @@ Result<bool> ContentExport::prepare_object(GenerationRange object, const HoleSta
     RANKCAST_RETURN_IF_ERROR((*file)->erase_range(offset, files_.get_end_offset(end - 1) - offset));
     RANKCAST_RETURN_IF_ERROR((*file)->sync_data());
   }
-  return (*status)->size_bytes == files_.get_end_offset(object.end - 1) &&
-         published.intersect_set(old_state.holes).is_empty();
+  return (*status)->size_bytes == files_.get_end_offset(object.end - 1)
+             ? published.intersect_set(old_state.holes)
+             : published;
 }
 
-Result<> ContentExport::prepare_directory() {
+Result<> ContentExport::prepare_directory(const RemovalErrorHandler& handle_error) {
   const std::filesystem::path directory = root_ / files_.get_directory();
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
   const Result<HoleState> old_state = load_state();
@@ -172,50 +175,119 @@ Result<> ContentExport::prepare_directory() {
     RANKCAST_RETURN_IF_ERROR(store_state({state.holes, false}));
   }
   std::set<std::string> expected_names{std::string(kHoleStateFileName)};
-  std::vector<GenerationRange> missing_objects;
+  GenerationSet stored;
   for (GenerationRange object; object.end < files_.get_layout().get_generation_count();) {
     object = files_.get_object_range(object.end);
     if (list_published(object).is_empty()) continue;
     expected_names.insert(std::to_string(object.begin));
-    const Result<bool> is_object_complete = prepare_object(object, *old_state);
-    RANKCAST_RETURN_IF_ERROR(is_object_complete);
-    if (!*is_object_complete) missing_objects.push_back(object);
+    const Result<GenerationSet> missing = prepare_object(object, *old_state);
+    RANKCAST_RETURN_IF_ERROR(missing);
+    stored.add_ranges(list_published(object).subtract_set(*missing).get_ranges());
   }
-  RANKCAST_RETURN_IF_ERROR(remove_other_entries(*file_system_, directory, expected_names));
-  missing_objects_ = std::move(missing_objects);
-  return is_complete() ? finish_export() : Result<>();
+  remove_other_entries(*file_system_, directory, expected_names, handle_error);
+  stored_ = std::move(stored);
+  is_prepared_ = true;
+  return finish_export({});
 }
 
-uint64_t ContentExport::count_missing_bytes() const {
-  GenerationSet missing;
-  missing.add_ranges(missing_objects_);
-  return missing.intersect_set(published_).count_bytes(content_->size_bytes);
+std::vector<GenerationRange> ContentExport::list_missing_objects(const GenerationSet& generations) const {
+  const ContentLayout& layout = files_.get_layout();
+  GenerationSet needed = generations;
+  needed.add_range({layout.get_data_generation_count(), layout.get_generation_count()});
+  return list_objects(needed.subtract_set(stored_));
 }
 
-std::shared_ptr<FetchOutput> ContentExport::make_output(Executor& executor) const {
-  return std::make_shared<Output>(*this, executor);
+std::vector<GenerationRange> ContentExport::list_objects(const GenerationSet& generations) const {
+  std::vector<GenerationRange> objects;
+  for (auto index = generations.find_next_member(0); index;
+       index = generations.find_next_member(objects.back().end))
+    objects.push_back(files_.get_object_range(*index));
+  return objects;
 }
 
-Result<> ContentExport::finish_export() {
-  missing_objects_.clear();
-  return store_state({get_all_data().subtract_set(published_)});
+uint64_t ContentExport::count_bytes(std::span<const GenerationRange> objects) const {
+  GenerationSet generations;
+  generations.add_ranges(objects);
+  return generations.intersect_set(published_).count_bytes(content_->size_bytes);
+}
+
+std::shared_ptr<FetchOutput> ContentExport::make_output(Executor& executor,
+                                                        std::vector<GenerationRange> objects) const {
+  return std::make_shared<Output>(*this, executor, std::move(objects));
+}
+
+Result<> ContentExport::finish_export(std::span<const GenerationRange> objects) {
+  GenerationSet written;
+  for (const GenerationRange& object : objects) written.add_ranges(list_published(object).get_ranges());
+  stored_.add_ranges(written.get_ranges());
+  if (stored_.contains_set(published_)) return store_state({get_all_data().subtract_set(published_)});
+  return store_state({state_.holes.subtract_set(written), state_.are_erased});
+}
+
+bool ContentExport::verify_object(GenerationRange object) {
+  const GenerationSet previous = stored_;
+  return read_verified_object(object) || stored_ == previous;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): a hash tree has at most 5 levels.
+std::optional<Bytes> ContentExport::read_verified_object(GenerationRange object) {
+  const std::optional<HashLocation> location = files_.get_layout().get_hash_location(object.begin);
+  const std::optional<Bytes> page =
+      location ? read_verified_object({location->page_index, location->page_index + 1})
+               : Bytes(content_->tree_root.begin(), content_->tree_root.end());
+  const std::vector<GenerationIndex> indexes = stored_.list_indexes(object);
+  if (!page || indexes.empty()) return std::nullopt;
+  const std::filesystem::path path = root_ / files_.get_object_path(object.begin);
+  Bytes bytes = read_whole_file(*file_system_, path).value_or(Bytes());
+  bytes.resize(files_.get_end_offset(object.end - 1));
+  Bytes generation;
+  for (const GenerationIndex index : indexes) {
+    generation.assign(bytes.data() + files_.get_start_offset(index),
+                      bytes.data() + files_.get_end_offset(index));
+    if (files_.get_key()) generation = decrypt_frame(*files_.get_key(), generation).value_or(Bytes());
+    const size_t slot_index = location.value_or(HashLocation{}).slot_index + (index - object.begin);
+    if (std::ranges::equal(compute_sha256(generation),
+                           ByteSpan(*page).subspan(slot_index * kDigestBytes, kDigestBytes)))
+      continue;
+    stored_ = stored_.subtract_set({object});
+    std::ignore = file_system_->remove_file(path);  // Its copy replaces it in any case.
+    return std::nullopt;
+  }
+  return generation;
+}
+
+bool ContentExport::discard_objects(const RemovalErrorHandler& handle_error) {
+  stored_ = {};
+  return remove_other_entries(*file_system_, root_ / files_.get_directory(),
+                              {std::string(kHoleStateFileName)}, handle_error) > 0;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): a mirror has two levels of directories.
-Result<size_t> remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
-                                    const std::set<std::string>& kept_names) {
+size_t remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
+                            const std::set<std::string>& kept_names,
+                            const RemovalErrorHandler& handle_error) {
+  const auto check_result = [&](const std::filesystem::path& path, const auto& result) {
+    if (!result) handle_error(path, result.error());
+    return result.has_value();
+  };
   const auto names = file_system.list_directory(directory);
-  RANKCAST_RETURN_IF_ERROR(names);
+  if (!check_result(directory, names)) return 0;
   size_t removed_count = 0;
   for (const std::string& name : *names) {
     if (kept_names.contains(name)) continue;
-    const auto status = file_system.get_link_status(directory / name);
-    if (status && *status && (*status)->is_directory)
-      RANKCAST_RETURN_IF_ERROR(remove_other_entries(file_system, directory / name, {}));
-    RANKCAST_RETURN_IF_ERROR(file_system.remove_file(directory / name));
-    ++removed_count;
+    const std::filesystem::path path = directory / name;
+    const auto status = file_system.get_link_status(path);
+    bool has_failed = false;
+    if (status && *status && (*status)->is_directory) {
+      remove_other_entries(file_system, path, {},
+                           [&](const std::filesystem::path& inner_path, const Error& error) {
+                             has_failed = true;
+                             handle_error(inner_path, error);
+                           });
+    }
+    if (!has_failed && check_result(path, file_system.remove_file(path))) ++removed_count;
   }
-  if (removed_count > 0) RANKCAST_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  if (removed_count > 0) check_result(directory, file_system.sync_directory(directory));
   return removed_count;
 }
 

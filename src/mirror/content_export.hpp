@@ -9,9 +9,12 @@
 
 namespace rankcast {
 
-/// Removes the entries of `directory` that are not in `kept_names`, and returns their number.
-Result<size_t> remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
-                                    const std::set<std::string>& kept_names);
+using RemovalErrorHandler = std::function<void(const std::filesystem::path&, const Error&)>;
+
+/// Removes the entries of `directory` that are not in `kept_names`, and returns their number. It continues
+/// after an error.
+size_t remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
+                            const std::set<std::string>& kept_names, const RemovalErrorHandler& handle_error);
 
 /// The methods block.
 class ContentExport {
@@ -25,17 +28,31 @@ class ContentExport {
   }
 
   /// Erases what is no longer published, and finds the objects that must be written.
-  Result<> prepare_directory();
+  Result<> prepare_directory(const RemovalErrorHandler& handle_error);
 
-  /// Requires prepare_directory().
-  [[nodiscard]] bool is_complete() const { return missing_objects_.empty(); }
-  [[nodiscard]] uint64_t count_missing_bytes() const;
+  [[nodiscard]] bool is_prepared() const { return is_prepared_; }
 
-  /// Returns an output that writes the missing objects, whichever name its fetch resolves.
-  std::shared_ptr<FetchOutput> make_output(Executor& executor) const;
+  /// Returns the objects that lack a hash page or one of `generations`. Without a successful
+  /// prepare_directory(), that is all of them.
+  [[nodiscard]] std::vector<GenerationRange> list_missing_objects(const GenerationSet& generations) const;
+  [[nodiscard]] uint64_t count_bytes(std::span<const GenerationRange> objects) const;
+  [[nodiscard]] uint64_t count_missing_bytes() const { return count_bytes(list_missing_objects(published_)); }
+
+  /// Returns an output that writes `objects`, whichever name its fetch resolves.
+  std::shared_ptr<FetchOutput> make_output(Executor& executor, std::vector<GenerationRange> objects) const;
 
   /// Call it after that fetch has succeeded.
-  Result<> finish_export();
+  Result<> finish_export(std::span<const GenerationRange> objects);
+
+  /// Returns the objects that have any generation.
+  [[nodiscard]] std::vector<GenerationRange> list_stored_objects() const { return list_objects(stored_); }
+
+  /// Compares the object with its signed hashes. It removes a damaged or unreadable one, or the hash page
+  /// that is, and then returns false. It skips an object whose hash page is missing.
+  bool verify_object(GenerationRange object);
+
+  /// Removes all files, and returns whether there were any.
+  bool discard_objects(const RemovalErrorHandler& handle_error);
 
  private:
   class Output;
@@ -49,20 +66,26 @@ class ContentExport {
 
   [[nodiscard]] GenerationSet get_all_data() const;
   [[nodiscard]] GenerationSet list_published(GenerationRange object) const;
+  [[nodiscard]] std::vector<GenerationRange> list_objects(const GenerationSet& generations) const;
+
+  /// Returns the last generation of the object, or nullopt if it is not intact.
+  std::optional<Bytes> read_verified_object(GenerationRange object);
   [[nodiscard]] std::filesystem::path get_state_path() const;
   [[nodiscard]] Result<HoleState> load_state() const;
   Result<> store_state(const HoleState& state);
 
-  /// Returns whether the object is complete. `old_state` is that before prepare_directory().
-  Result<bool> prepare_object(GenerationRange object, const HoleState& old_state);
+  /// Returns the published generations that the object lacks. `old_state` is that before
+  /// prepare_directory().
+  Result<GenerationSet> prepare_object(GenerationRange object, const HoleState& old_state);
 
   FileSystem* file_system_;
   std::filesystem::path root_;
   std::shared_ptr<const Manifest> content_;
   MirrorContentFiles files_;
   GenerationSet published_;
-  HoleState state_;  ///< As on disk.
-  std::vector<GenerationRange> missing_objects_;
+  bool is_prepared_ = false;
+  HoleState state_;       ///< As on disk.
+  GenerationSet stored_;  ///< The published generations and the hash pages that the objects have.
 };
 
 }  // namespace rankcast

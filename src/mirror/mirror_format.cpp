@@ -66,11 +66,15 @@ Bytes MirrorRecordFile::seal_record(const MirrorRecord& record, const Identity& 
 
 Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, const TrustStore& trust_store,
                                                    uint64_t timestamp) const {
+  return open_record(bytes, trust_store.list_root_keys(name), timestamp);
+}
+
+Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, std::span<const PublicKey> root_keys,
+                                                   uint64_t timestamp) const {
   const std::optional<SignedMirrorRecord> parsed =
       parse_mirror_record(name_key ? ByteSpan(decrypt_frame(*name_key, bytes).value_or(Bytes())) : bytes);
   if (!parsed || parsed->record.name_record.get_name() != name)
     return make_error(ErrorCode::kUntrusted, "the mirror's record of {} is malformed", name);
-  const std::vector<PublicKey> root_keys = trust_store.list_root_keys(name);
   if (root_keys.empty())
     return make_error(ErrorCode::kUntrusted, "a mirror needs the network's public key for {} (--trust)",
                       name);

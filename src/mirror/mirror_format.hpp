@@ -50,6 +50,10 @@ struct MirrorRecordFile {
   /// `timestamp`. It does not check the signatures of MirrorRecord::name_record.
   [[nodiscard]] Result<MirrorRecord> open_record(ByteSpan bytes, const TrustStore& trust_store,
                                                  uint64_t timestamp) const;
+
+  /// The same for the networks with `root_keys`.
+  [[nodiscard]] Result<MirrorRecord> open_record(ByteSpan bytes, std::span<const PublicKey> root_keys,
+                                                 uint64_t timestamp) const;
 };
 
 /// The files with one content. Each *object* has up to kGenerationsPerObject data generations, or one hash

@@ -12,7 +12,15 @@ namespace {
 
 class VersionSelector {
  public:
-  explicit VersionSelector(const MirrorSyncOptions& options) : options_(&options) {}
+  VersionSelector(const MirrorSyncOptions& options, const ServedNamePredicate& is_served)
+      : options_(&options), is_served_(&is_served) {
+    for (const PrivateKey& key : options.issuer_keys) issuer_public_keys_.push_back(derive_public_key(key));
+  }
+
+  /// A channel under the prefix needs its target, also if that is outside. Call it before add_version().
+  void add_channel_target(const PublicationInfo& channel) {
+    if (is_channel_exported(channel)) channel_targets_.insert(get_reference(channel.manifest));
+  }
 
   void add_version(const PublicationInfo& publication) {
     const Manifest& manifest = publication.manifest;
@@ -20,7 +28,16 @@ class VersionSelector {
     if (manifest.is_embargoed())
       embargoed_timestamps_.insert({manifest.timestamp, get_shared_timestamp(manifest.timestamp)});
     references_.insert(get_reference(manifest));
-    if (!is_exported(publication) || (manifest.is_embargoed() && !options_->copies_embargoed_content)) return;
+    source_timestamps_.insert({manifest.timestamp, get_retained_timestamp(manifest.timestamp),
+                               get_shared_timestamp(manifest.timestamp)});
+    if ((!has_name_prefix(manifest.name, options_->name_prefix) &&
+         !channel_targets_.contains(get_reference(manifest))) ||
+        !is_trusted(publication) || (manifest.is_embargoed() && !options_->copies_embargoed_content))
+      return;
+    if (!manifest.is_embargoed() && !is_served(manifest.name)) {
+      selection_.refused_names.insert(manifest.name);
+      return;
+    }
     // A migrated name can have several contents, and resolves to the first.
     const auto [entry, is_new] = versions_.try_emplace(manifest.name);
     if (!is_new) return;
@@ -49,51 +66,65 @@ class VersionSelector {
   void add_internal_name(const PublicationInfo& publication) {
     const Manifest& manifest = publication.manifest;
     MirroredVersion* version = find_version(parse_alias_owner(manifest.name).value_or(ContentReference{}));
-    if (version == nullptr || !is_exported(publication)) return;
+    if (version == nullptr || !is_trusted(publication)) return;
     // A rollback delta would show that its base has a successor under embargo.
     if (!manifest.is_alias() && embargoed_timestamps_.contains(manifest.timestamp) &&
         !options_->copies_embargoed_content)
       return;
     // Only a delta that the mirror has already is known to lead from a version that was released.
-    if (!manifest.is_alias() && withdrawn_timestamps_.contains(manifest.timestamp) &&
-        !get_platform()
-             .get_file_system()
-             .get_status(options_->directory / locate_record(manifest.name).get_path())
-             .value_or(std::nullopt))
-      return;
+    if (!manifest.is_alias() && !source_timestamps_.contains(manifest.timestamp)) {
+      const std::string path = locate_record(manifest.name).get_path();
+      if (!get_platform().get_file_system().get_status(options_->directory / path).value_or(std::nullopt)) {
+        if (withdrawn_timestamps_.contains(manifest.timestamp)) return;
+        selection_.unmatched_records.emplace(path, publication.record.sequence_number);
+      }
+    }
     version->contents.push_back(manifest);
     if (!manifest.is_alias() && !embargoed_timestamps_.contains(manifest.timestamp))
       add_name(*version, publication, version->contents.size() - 1);
   }
 
   void add_channel(const PublicationInfo& publication) {
-    MirroredVersion* version = find_version(get_reference(publication.manifest));
-    if (version != nullptr && is_exported(publication) &&
-        !options_->trust_store->is_restricted_from(version->reference.name, publication.channel->name))
+    if (!is_channel_exported(publication)) return;
+    if (MirroredVersion* version = find_version(get_reference(publication.manifest))) {
       add_name(*version, publication);
+    } else {
+      selection_.unmatched_records.emplace(locate_record(publication.channel->name).get_path(),
+                                           publication.record.sequence_number);
+    }
   }
 
-  std::vector<MirroredVersion> take_versions() {
-    std::vector<MirroredVersion> versions;
-    versions.reserve(versions_.size());
-    for (auto& [name, version] : versions_) versions.push_back(std::move(version));
-    return versions;
+  MirrorSelection take_selection() {
+    for (auto& [name, version] : versions_) selection_.versions.push_back(std::move(version));
+    return std::move(selection_);
   }
 
  private:
-  [[nodiscard]] bool is_exported(const PublicationInfo& publication) const {
+  [[nodiscard]] bool is_trusted(const PublicationInfo& publication) const {
     const NameRecord& record = publication.record;
-    return has_name_prefix(record.get_name(), options_->name_prefix) &&
-           options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name()) &&
+    return options_->trust_store->is_key_trusted(record.get_publisher_key(), record.get_name()) &&
            (options_->trust_store->find_restriction(record.get_name()) == nullptr ||
             find_issuer_key(record.get_name()) != nullptr);
   }
 
+  [[nodiscard]] bool is_served(const std::string& name) const {
+    return (*is_served_)(name, find_issuer_key(name));
+  }
+
+  [[nodiscard]] bool is_channel_exported(const PublicationInfo& publication) const {
+    const std::string& name = publication.channel->name;
+    return has_name_prefix(name, options_->name_prefix) && !publication.manifest.is_embargoed() &&
+           is_trusted(publication) &&
+           !options_->trust_store->is_restricted_from(publication.manifest.name, name) && is_served(name);
+  }
+
   [[nodiscard]] const PrivateKey* find_issuer_key(std::string_view name) const {
-    const auto key = std::ranges::find_if(options_->issuer_keys, [&](const PrivateKey& candidate) {
-      return options_->trust_store->is_issuer_trusted(derive_public_key(candidate), name);
+    if (options_->trust_store->find_restriction(name) == nullptr) return nullptr;
+    const auto key = std::ranges::find_if(issuer_public_keys_, [&](const PublicKey& candidate) {
+      return options_->trust_store->is_issuer_trusted(candidate, name);
     });
-    return key != options_->issuer_keys.end() ? &*key : nullptr;
+    return key != issuer_public_keys_.end() ? &options_->issuer_keys[key - issuer_public_keys_.begin()]
+                                            : nullptr;
   }
 
   MirroredVersion* find_version(const ContentReference& reference) {
@@ -104,9 +135,7 @@ class VersionSelector {
   void add_name(MirroredVersion& version, const PublicationInfo& publication,
                 size_t content_index = 0) const {
     const NameRecord& record = publication.record;
-    // An origin lists an internal name before the end of its vote.
-    if (version.contents.front().is_embargoed() || !has_valid_signatures(record, RecordStage::kCommitted))
-      return;
+    if (version.contents.front().is_embargoed()) return;
     version.names.push_back({locate_record(record.get_name()), record, content_index});
   }
 
@@ -117,7 +146,12 @@ class VersionSelector {
   }
 
   const MirrorSyncOptions* options_;
+  const ServedNamePredicate* is_served_;
+  std::vector<PublicKey> issuer_public_keys_;  ///< In the order of MirrorSyncOptions::issuer_keys.
+  MirrorSelection selection_;
   std::map<std::string, MirroredVersion> versions_;
+  std::set<ContentReference> channel_targets_;
+  std::set<uint64_t> source_timestamps_;   ///< Of the deltas from all listed versions.
   std::set<ContentReference> references_;  ///< Of all listed versions.
   std::set<uint64_t> embargoed_timestamps_;
   std::set<uint64_t> withdrawn_timestamps_;  ///< Of the deltas from versions whose unpublish is unfinished.
@@ -125,9 +159,13 @@ class VersionSelector {
 
 }  // namespace
 
-std::vector<MirroredVersion> select_mirrored_versions(std::span<const PublicationInfo> publications,
-                                                      const MirrorSyncOptions& options) {
-  VersionSelector selector(options);
+MirrorSelection select_mirrored_versions(std::span<const PublicationInfo> publications,
+                                         const MirrorSyncOptions& options,
+                                         const ServedNamePredicate& is_served) {
+  VersionSelector selector(options, is_served);
+  for (const PublicationInfo& publication : publications) {
+    if (publication.channel) selector.add_channel_target(publication);
+  }
   for (const PublicationInfo& publication : publications) {
     if (!publication.channel && !is_internal_name(publication.manifest.name))
       selector.add_version(publication);
@@ -143,7 +181,7 @@ std::vector<MirroredVersion> select_mirrored_versions(std::span<const Publicatio
   for (const PublicationInfo& publication : publications) {
     if (publication.channel) selector.add_channel(publication);
   }
-  return selector.take_versions();
+  return selector.take_selection();
 }
 
 }  // namespace rankcast

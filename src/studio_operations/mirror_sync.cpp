@@ -1,9 +1,13 @@
 #include "studio_operations/mirror_sync.hpp"
 
+#include <random>
+#include <ranges>
+#include <thread>
+
 #include "base/whole_files.hpp"
 #include "mirror/content_export.hpp"
 #include "runtime/platform.hpp"
-#include "studio_operations/mirror_selection.hpp"
+#include "studio_operations/mirror_planner.hpp"
 #include "studio_operations/output_fetcher.hpp"
 
 namespace rankcast {
@@ -14,6 +18,9 @@ constexpr std::string_view kMirrorMarkerName = "rankcast-mirror";
 
 /// A record is renewed after this part of its lifetime, so that most runs change no file.
 constexpr int kRenewalsPerLifetime = 8;
+
+/// Each run reads this much of the stored objects, chosen at random, to find damaged ones.
+constexpr uint64_t kVerifiedBytesPerRun = uint64_t{1} << 30;
 
 std::shared_ptr<File> lock_mirror_directory(FileSystem& file_system, const std::filesystem::path& directory) {
   const std::filesystem::path marker_path = directory / kMirrorMarkerName;
@@ -33,48 +40,94 @@ std::shared_ptr<File> lock_mirror_directory(FileSystem& file_system, const std::
   return marker;
 }
 
+tl::unexpected<Error> make_missing_root_key_error(const std::string& name) {
+  return make_error(ErrorCode::kUntrusted,
+                    "--trust lacks the public key of this identity's network for {}, so consoles would "
+                    "refuse the mirror's records",
+                    name);
+}
+
 /// A console installs a version also without its rollback deltas and waypoint records.
 bool is_optional_content(const Manifest& manifest) {
   return is_internal_name(manifest.name) && !manifest.is_alias();
 }
 
+bool is_channel_target(const MirroredVersion& version) {
+  return !version.names.empty() && version.names.back().record.get_channel_pointer() != nullptr;
+}
+
+/// Returns false for an entry that the command cannot have written, such as lost+found.
+bool is_exported_entry(const std::filesystem::path& path) {
+  return path.stem().string().find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+/// rsync, and the ETag of nginx, miss the replacement of a file by one with the same size and second.
+void wait_for_later_second(FileSystem& file_system, const std::filesystem::path& path) {
+  constexpr Duration kFileClockGranularity = 20ms;
+  const std::optional<FileStatus> status = file_system.get_status(path).value_or(std::nullopt);
+  if (!status) return;
+  const Duration delay = std::chrono::floor<std::chrono::seconds>(Duration(status->modification_time_ns)) +
+                         1s + kFileClockGranularity - std::chrono::microseconds(get_unix_timestamp());
+  if (delay <= 1s + kFileClockGranularity) std::this_thread::sleep_for(delay);
+}
+
 class MirrorSync {
  public:
   MirrorSync(const PublisherContext& context, const MirrorSyncOptions& options)
-      : context_(&context), options_(&options) {}
+      : context_(&context), options_(&options), planner_(context, options) {}
 
   MirrorSyncResult run_sync() {
     const std::shared_ptr<File> lock = lock_mirror_directory(*file_system_, options_->directory);
-    listing_time_ = get_unix_timestamp();
-    versions_ = select_mirrored_versions(list_publications(*context_, "/"), *options_);
-    if (versions_.empty())
-      context_->handle_warning(fmt::format(
-          "--trust covers no released version under {}, so the mirror becomes empty", options_->name_prefix));
-    plan_contents();
-    remove_withdrawn_files();
-    for (auto& [directory, content] : contents_) {
-      get_or_throw(content.prepare_directory());
-      missing_bytes_ += content.count_missing_bytes();
+    next_plan_ = planner_.make_plan();
+    while (next_plan_) {
+      plan_ = *std::exchange(next_plan_, std::nullopt);
+      errors_.clear();
+      error_messages_.clear();
+      for (const std::string& warning : plan_.warnings) report_warning(warning);
+      plan_contents();
+      remove_withdrawn_files();
+      // copy_content() repeats a failed preparation, and reports its error.
+      for (auto& [directory, content] : contents_)
+        std::ignore = content.prepare_directory(handle_removal_error_);
+      // A long copy must delay neither a rollback nor the renewal of the other records.
+      write_all_records();
+      verify_objects();
+      copy_versions();
     }
-    // A long copy must delay neither a rollback nor the renewal of the other records.
-    for (const MirroredVersion& version : versions_) write_records(version);
-    Result<> first_result;
-    for (const MirroredVersion& version : versions_) {
-      const Result<> result = copy_contents(version);
-      write_records(version);
-      if (first_result) first_result = result;
-    }
-    get_or_throw(first_result);
+    if (errors_.size() > 1)
+      errors_.front().message += fmt::format("\n  and {} more errors", errors_.size() - 1);
+    if (!errors_.empty()) throw CommandError(errors_.front());
+    result_.record_count = expiry_times_.size();
+    if (!expiry_times_.empty()) result_.expiry_time = std::ranges::min(std::views::values(expiry_times_));
     return result_;
   }
 
  private:
+  void report_warning(const std::string& message) {
+    if (warnings_.insert(message).second) context_->handle_warning(message);
+  }
+
+  bool check_result(const Result<>& result) {
+    if (!result && error_messages_.insert(result.error().message).second) errors_.push_back(result.error());
+    return result.has_value();
+  }
+
+  void handle_removal_error(const std::filesystem::path& path, const Error& error) {
+    is_exported_entry(path) ? errors_.push_back(error) : report_warning(error.message);
+  }
+
   ContentExport& get_content(const MirroredVersion& version, const Manifest& manifest) {
     return contents_.at(MirrorContentFiles(manifest, version.content_secret).get_directory());
   }
 
+  std::vector<GenerationRange> list_missing_objects(const MirroredVersion& version,
+                                                    const Manifest& manifest) {
+    return get_content(version, manifest).list_missing_objects(manifest.get_generations());
+  }
+
   void plan_contents() {
-    for (const MirroredVersion& version : versions_) {
+    contents_.clear();
+    for (const MirroredVersion& version : plan_.versions) {
       for (const Manifest& manifest : version.contents) {
         contents_.try_emplace(MirrorContentFiles(manifest, version.content_secret).get_directory(),
                               *file_system_, options_->directory, manifest, version.content_secret);
@@ -87,24 +140,91 @@ class MirrorSync {
   void remove_withdrawn_files() {
     const auto get_file_name = [](const std::filesystem::path& path) { return path.filename().string(); };
     std::set<std::string> record_names;
-    for (const MirroredVersion& version : versions_) {
+    for (const std::string& path : plan_.undecided_record_paths) record_names.insert(get_file_name(path));
+    for (const MirroredVersion& version : plan_.versions) {
       for (const MirroredName& name : version.names) record_names.insert(get_file_name(name.file.get_path()));
     }
     std::set<std::string> content_names;
     for (const auto& [directory, content] : contents_) content_names.insert(get_file_name(directory));
-    result_.removed_record_count = get_or_throw(
-        remove_other_entries(*file_system_, options_->directory / kMirrorRecordDirectory, record_names));
-    result_.removed_content_count = get_or_throw(
-        remove_other_entries(*file_system_, options_->directory / kMirrorContentDirectory, content_names));
+    result_.removed_record_count += remove_other_entries(
+        *file_system_, options_->directory / kMirrorRecordDirectory, record_names, handle_removal_error_);
+    result_.removed_content_count += remove_other_entries(
+        *file_system_, options_->directory / kMirrorContentDirectory, content_names, handle_removal_error_);
   }
 
   bool is_version_installable(const MirroredVersion& version) {
     return std::ranges::all_of(version.contents, [&](const Manifest& manifest) {
-      return is_optional_content(manifest) || get_content(version, manifest).is_complete();
+      return is_optional_content(manifest) || list_missing_objects(version, manifest).empty();
     });
   }
 
-  Result<> copy_contents(const MirroredVersion& version) {
+  void verify_objects() {
+    std::vector<std::pair<decltype(contents_)::pointer, GenerationRange>> objects;
+    for (auto& entry : contents_) {
+      for (const GenerationRange& object : entry.second.list_stored_objects())
+        objects.emplace_back(&entry, object);
+    }
+    std::ranges::shuffle(objects, std::mt19937_64(plan_.listing_time));
+    for (const auto& [entry, object] : objects) {
+      auto& [directory, content] = *entry;
+      if (verified_bytes_ >= kVerifiedBytesPerRun) return;
+      // A small object costs a seek too.
+      verified_bytes_ += std::max<uint64_t>(content.count_bytes({&object, 1}), kGenerationBytes);
+      if (!content.verify_object(object))
+        report_warning(fmt::format("{} has a damaged object, which is copied again", directory));
+    }
+  }
+
+  /// Copies the targets of channels first, and otherwise the smallest versions. It stops for a new plan.
+  void copy_versions() {
+    std::vector<std::tuple<bool, uint64_t, const MirroredVersion*>> queue;
+    for (const MirroredVersion& version : plan_.versions) {
+      uint64_t size_bytes = 0;
+      for (const Manifest& manifest : version.contents) {
+        if (!is_optional_content(manifest))
+          size_bytes += get_content(version, manifest).count_bytes(list_missing_objects(version, manifest));
+      }
+      queue.emplace_back(!is_channel_target(version), size_bytes, &version);
+    }
+    std::ranges::sort(queue);
+    total_bytes_ = result_.copied_bytes;
+    for (const auto& [directory, content] : contents_) total_bytes_ += content.count_missing_bytes();
+    for (const auto& [is_unreferenced, size_bytes, version] : queue) {
+      const bool has_origins = copy_version(*version);
+      if (next_plan_) return;
+      write_records(*version);
+      if (!has_origins) return;
+    }
+  }
+
+  /// Returns false if the origins have stopped responding.
+  bool copy_version(const MirroredVersion& version) {
+    std::vector<Manifest> manifests = version.contents;
+    std::ranges::stable_partition(manifests, std::not_fn(is_optional_content));
+    for (const Manifest& manifest : manifests) {
+      const auto lacks_space = [](const Result<>& result) {
+        return !result && result.error().file_cause == FileErrorCause::kNoSpace;
+      };
+      Result<> result = copy_content(version, manifest);
+      if (lacks_space(result) && discard_unused_contents(&version)) result = copy_content(version, manifest);
+      if (lacks_space(result)) discard_unused_contents(nullptr);
+      context_->check_cancellation();
+      if (next_plan_) return true;
+      if (check_result(result)) continue;
+      // An unpublish can have erased the content, or the part of it that another version has needed.
+      if (result.error().code != ErrorCode::kIo && !repeat_listing()) return false;
+      if (next_plan_ || !is_optional_content(manifest)) return true;
+    }
+    return true;
+  }
+
+  Result<> copy_content(const MirroredVersion& version, const Manifest& manifest) {
+    ContentExport& content = get_content(version, manifest);
+    const std::vector<GenerationRange> objects = list_missing_objects(version, manifest);
+    if (objects.empty()) return {};
+    if (!content.is_prepared()) RANKCAST_RETURN_IF_ERROR(content.prepare_directory(handle_removal_error_));
+    poll_planner();
+    if (next_plan_) return {};
     OutputFetcher fetcher{.endpoints = context_->origins,
                           .trust_store = options_->trust_store,
                           .timeout = context_->timeout,
@@ -112,63 +232,125 @@ class MirrorSync {
     if (version.issuer_key != nullptr) fetcher.credentials = make_publisher_credentials(*version.issuer_key);
     fetcher.handle_tick = [this](TimePoint /*now*/, FetchNode& node) {
       const uint64_t received_bytes = node.get_counters().generations_verified * kGenerationBytes;
-      if (!context_->report_progress(
-              {.label = "copying",
-               .completed_bytes = std::min(result_.copied_bytes + received_bytes, missing_bytes_),
-               .total_bytes = missing_bytes_}))
+      poll_planner();
+      if (next_plan_ || !context_->report_progress(
+                            {.label = "copying",
+                             .completed_bytes = std::min(result_.copied_bytes + received_bytes, total_bytes_),
+                             .total_bytes = total_bytes_}))
         node.cancel_fetch();
     };
-    std::vector<Manifest> manifests = version.contents;
-    std::ranges::stable_partition(manifests, std::not_fn(is_optional_content));
-    for (const Manifest& manifest : manifests) {
-      ContentExport& content = get_content(version, manifest);
-      if (content.is_complete()) continue;
-      // An alias does not resolve, so each fetch resolves the version.
-      RANKCAST_RETURN_IF_ERROR(fetcher.fetch_content(
-          to_string(version.reference), [&](Executor& executor) { return content.make_output(executor); }));
-      result_.copied_bytes += content.count_missing_bytes();
-      RANKCAST_RETURN_IF_ERROR(content.finish_export());
-    }
-    return {};
+    // An alias does not resolve, so each fetch resolves the version.
+    RANKCAST_RETURN_IF_ERROR(fetcher.fetch_content(to_string(version.reference), [&](Executor& executor) {
+      return content.make_output(executor, objects);
+    }));
+    result_.copied_bytes += content.count_bytes(objects);
+    return content.finish_export(objects);
   }
 
-  /// Skips the names that lack a content, and those that an earlier call has handled.
+  /// Frees the space of the contents that no console can use yet, except those of `kept_version`. Returns
+  /// whether there were any.
+  bool discard_unused_contents(const MirroredVersion* kept_version) {
+    std::set<const ContentExport*> used_contents;
+    for (const MirroredVersion& version : plan_.versions) {
+      if (&version != kept_version && !is_version_installable(version)) continue;
+      for (const Manifest& manifest : version.contents) {
+        if (&version == kept_version || list_missing_objects(version, manifest).empty())
+          used_contents.insert(&get_content(version, manifest));
+      }
+    }
+    bool has_discarded = false;
+    for (auto& [directory, content] : contents_) {
+      if (content.is_prepared() && !used_contents.contains(&content))
+        has_discarded |= content.discard_objects(handle_removal_error_);
+    }
+    return has_discarded;
+  }
+
+  void poll_planner() {
+    if (std::optional<MirrorPlan> plan = next_plan_ ? std::nullopt : planner_.poll_plan())
+      handle_plan(std::move(*plan));
+  }
+
+  /// Returns false if the origins do not answer.
+  bool repeat_listing() try {
+    handle_plan(planner_.make_plan());
+    return true;
+  } catch (const CommandError& /*error*/) {
+    context_->check_cancellation();
+    return false;
+  }
+
+  /// A plan without a change only renews the records, and does not interrupt the running copy.
+  void handle_plan(MirrorPlan plan) {
+    if (!have_equal_records(plan, plan_)) {
+      next_plan_ = std::move(plan);
+      return;
+    }
+    plan_.listing_time = plan.listing_time;
+    if (plan_.listing_time >= renewal_time_) write_all_records();
+  }
+
+  void write_all_records() {
+    renewal_time_ = plan_.listing_time + (options_->record_lifetime / 1us / kRenewalsPerLifetime);
+    expiry_times_.clear();
+    for (const MirroredVersion& version : plan_.versions) write_records(version);
+  }
+
+  /// Skips the names that lack a content, and those that are written since the last write_all_records().
   void write_records(const MirroredVersion& version) {
     if (!is_version_installable(version)) return;
+    for (const MirroredName& name : version.names) {
+      if (expiry_times_.contains(name.file.name) ||
+          !list_missing_objects(version, version.contents[name.content_index]).empty())
+        continue;
+      check_result(write_record(version, name));
+    }
+  }
+
+  Result<> write_record(const MirroredVersion& version, const MirroredName& name) {
+    const PublicKey& root_key = context_->identity->get_root_key();
+    if (std::ranges::count(options_->trust_store->list_root_keys(name.file.name), root_key) == 0)
+      return make_missing_root_key_error(name.file.name);
     const uint64_t lifetime_us = options_->record_lifetime / 1us;
-    MirrorRecord record{.content_secret = version.content_secret};
+    const uint64_t expiry_time = plan_.listing_time + lifetime_us;
+    const std::filesystem::path path = options_->directory / name.file.get_path();
+    const Result<MirrorRecord> stored =
+        read_whole_file(*file_system_, path).and_then([&](const Bytes& bytes) {
+          return name.file.open_record(bytes, {&root_key, 1},
+                                       expiry_time - (lifetime_us / kRenewalsPerLifetime));
+        });
+    MirrorRecord record{.name_record = name.record,
+                        .expiry_time = std::min(stored ? stored->expiry_time : UINT64_MAX, expiry_time),
+                        .content_secret = version.content_secret};
     if (options_->max_wait)
       record.max_wait = std::chrono::floor<std::chrono::milliseconds>(*options_->max_wait);
-    for (const MirroredName& name : version.names) {
-      if (!get_content(version, version.contents[name.content_index]).is_complete() ||
-          !handled_names_.insert(name.file.name).second)
-        continue;
-      const std::filesystem::path path = options_->directory / name.file.get_path();
-      const Result<MirrorRecord> stored =
-          name.file.open_record(get_or_throw(read_whole_file(*file_system_, path)), *options_->trust_store,
-                                listing_time_ + lifetime_us - (lifetime_us / kRenewalsPerLifetime));
-      record.name_record = name.record;
-      record.expiry_time = std::min(stored ? stored->expiry_time : UINT64_MAX, listing_time_ + lifetime_us);
-      if (stored != record) {
-        record.expiry_time = listing_time_ + lifetime_us;
-        const Bytes bytes = name.file.seal_record(record, *context_->identity);
-        get_or_throw(name.file.open_record(bytes, *options_->trust_store, listing_time_));
-        get_or_throw(replace_whole_file(*file_system_, path, bytes));
-        ++result_.written_record_count;
-      }
-      if (result_.record_count++ == 0 || record.expiry_time < result_.expiry_time)
-        result_.expiry_time = record.expiry_time;
+    if (stored != record) {
+      record.expiry_time = expiry_time;
+      const Bytes bytes = name.file.seal_record(record, *context_->identity);
+      RANKCAST_RETURN_IF_ERROR(name.file.open_record(bytes, {&root_key, 1}, plan_.listing_time));
+      wait_for_later_second(*file_system_, path);
+      RANKCAST_RETURN_IF_ERROR(replace_whole_file(*file_system_, path, bytes));
+      ++result_.written_record_count;
     }
+    expiry_times_[name.file.name] = record.expiry_time;
+    return {};
   }
 
   const PublisherContext* context_;
   const MirrorSyncOptions* options_;
   FileSystem* file_system_ = &get_platform().get_file_system();
-  uint64_t listing_time_ = 0;
-  std::vector<MirroredVersion> versions_;
+  RemovalErrorHandler handle_removal_error_ = std::bind_front(&MirrorSync::handle_removal_error, this);
+  MirrorPlanner planner_;
+  MirrorPlan plan_;
+  std::optional<MirrorPlan> next_plan_;            ///< Set once the origins have shown a change.
   std::map<std::string, ContentExport> contents_;  ///< By their directories.
-  std::set<std::string> handled_names_;
-  uint64_t missing_bytes_ = 0;
+  std::map<std::string, uint64_t> expiry_times_;   ///< Of the current records, by their names.
+  uint64_t renewal_time_ = 0;
+  uint64_t verified_bytes_ = 0;
+  uint64_t total_bytes_ = 0;   ///< To copy in this run.
+  std::vector<Error> errors_;  ///< Of the current plan.
+  std::set<std::string> error_messages_;
+  std::set<std::string> warnings_;
   MirrorSyncResult result_;
 };
 
@@ -178,10 +360,7 @@ MirrorSyncResult sync_mirror(const PublisherContext& context, const MirrorSyncOp
   // A wrong --trust would otherwise empty the mirror.
   if (std::ranges::count(options.trust_store->list_overlapping_root_keys(options.name_prefix),
                          context.identity->get_root_key()) == 0)
-    throw CommandError({ErrorCode::kUntrusted,
-                        fmt::format("--trust lacks the public key of this identity's network for {}, so "
-                                    "consoles would refuse the mirror's records",
-                                    options.name_prefix)});
+    throw CommandError(make_missing_root_key_error(options.name_prefix).value());
   return MirrorSync(context, options).run_sync();
 }
 

@@ -28,7 +28,7 @@ struct MirrorSyncResult {
   uint64_t expiry_time = 0;  ///< The earliest of all records, in microseconds since the Unix epoch, or 0.
 };
 
-/// A content that cannot be copied fails the call only after all others are in step.
+/// A version or file that cannot be exported or removed fails the call only after all others are in step.
 MirrorSyncResult sync_mirror(const PublisherContext& context, const MirrorSyncOptions& options);
 
 }  // namespace rankcast

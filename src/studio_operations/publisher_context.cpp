@@ -13,6 +13,13 @@ namespace {
 
 constexpr Duration kListingRetryDelay = 200ms;
 constexpr Duration kMaxRelayDuration = 24h;
+constexpr Duration kMinLateListingTimeout = 2s;
+
+enum class ListingCount : uint8_t { kFirst, kAll };
+
+FaceTableOptions make_listing_face_options(const PublisherContext& context, Role role) {
+  return make_face_options(role, role == Role::kPublisher ? context.identity : nullptr);
+}
 
 /// Sets `is_unconfirmed` if the origin has listed the names without a read quorum.
 Result<std::vector<PublicationInfo>> list_origin_publications(const ListingOptions& options,
@@ -45,7 +52,7 @@ Result<std::vector<PublicationInfo>> list_confirmed_publications(
     prepare_repeat();
     std::this_thread::sleep_for(kListingRetryDelay);
     ListingOptions repeat_options = options;
-    repeat_options.faces = make_face_options(Role::kPublisher, context.identity);
+    repeat_options.faces = make_listing_face_options(context, options.faces.role);
     listing = list_origin_publications(repeat_options, should_stop, is_unconfirmed);
   }
   return listing;
@@ -64,6 +71,54 @@ void relay_routing_messages(const std::stop_token& stop_token, const PublisherCo
   loop.run_node(node, [&] { return stop_token.stop_requested(); });
 } catch (const std::exception& /*error*/) {
   return;  // The listing stays unconfirmed, and reports that.
+}
+
+// It asks each origin separately, so that an isolated one cannot supply a page of a confirmed listing.
+std::vector<OriginListing> run_listings(const PublisherContext& context, const std::string& name_prefix,
+                                        Role role, const std::shared_ptr<Credentials>& credentials,
+                                        ListingCount count) {
+  using Clock = std::chrono::steady_clock;
+  context.check_cancellation();
+  const Clock::time_point start_time = Clock::now();
+  std::atomic<Clock::time_point> end_time = Clock::time_point::max();
+  std::once_flag end_time_flag;
+  const auto set_end_time = [&] {
+    const Clock::time_point now = Clock::now();
+    end_time = count == ListingCount::kFirst
+                   ? now
+                   : now + std::max<Duration>(kMinLateListingTimeout, now - start_time);
+  };
+  std::once_flag relay_flag;
+  std::jthread relay;  // It stops after the calls have ended.
+  const auto start_relay = [&] {
+    std::call_once(relay_flag, [&] { relay = std::jthread(relay_routing_messages, std::cref(context)); });
+  };
+  std::vector<std::future<Result<std::vector<PublicationInfo>>>> calls;
+  for (const OriginEndpoint& endpoint : context.origins) {
+    const ListingOptions options{.faces = make_listing_face_options(context, role),
+                                 .endpoints = {endpoint},
+                                 .query = name_prefix,
+                                 .timeout = context.timeout,
+                                 .credentials = credentials};
+    calls.push_back(std::async(std::launch::async, [&, options] {
+      auto listing = list_confirmed_publications(
+          options, context, [&] { return Clock::now() >= end_time.load() || *context.is_cancelled; },
+          start_relay);
+      if (listing) std::call_once(end_time_flag, set_end_time);
+      return listing;
+    }));
+  }
+  std::vector<OriginListing> listings;
+  Error error;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    if (auto listing = context.wait_for_call(calls[index])) {
+      listings.push_back({context.origins[index], std::move(*listing)});
+    } else {
+      error = listing.error();
+    }
+  }
+  if (listings.empty()) throw CommandError(error);
+  return listings;
 }
 
 template <class OriginCommandNode>
@@ -112,36 +167,16 @@ RecordSet look_up_name(const PublisherContext& context, const std::string& name)
   return run_name_change(context, make_lookup_request(name, context.private_key)).records;
 }
 
-// It asks each origin separately, so that an isolated one cannot supply a page of a confirmed listing.
 std::vector<PublicationInfo> list_publications(const PublisherContext& context,
                                                const std::string& name_prefix) {
-  context.check_cancellation();
-  std::atomic<bool> has_listing = false;
-  std::once_flag relay_flag;
-  std::jthread relay;  // It stops after the calls have ended.
-  const auto start_relay = [&] {
-    std::call_once(relay_flag, [&] { relay = std::jthread(relay_routing_messages, std::cref(context)); });
-  };
-  std::vector<std::future<Result<std::vector<PublicationInfo>>>> calls;
-  for (const OriginEndpoint& endpoint : context.origins) {
-    const ListingOptions options{.faces = make_face_options(Role::kPublisher, context.identity),
-                                 .endpoints = {endpoint},
-                                 .query = name_prefix,
-                                 .timeout = context.timeout};
-    calls.push_back(std::async(std::launch::async, [&, options] {
-      auto listing = list_confirmed_publications(
-          options, context, [&] { return has_listing || *context.is_cancelled; }, start_relay);
-      if (listing) has_listing = true;
-      return listing;
-    }));
-  }
-  Error error;
-  for (auto& call : calls) {
-    auto listing = context.wait_for_call(call);
-    if (listing) return std::move(*listing);
-    error = listing.error();
-  }
-  throw CommandError(error);
+  return std::move(run_listings(context, name_prefix, Role::kPublisher, nullptr, ListingCount::kFirst)
+                       .front()
+                       .publications);
+}
+
+std::vector<OriginListing> list_each_origin(const PublisherContext& context, const std::string& name_prefix,
+                                            Role role, const std::shared_ptr<Credentials>& credentials) {
+  return run_listings(context, name_prefix, role, credentials, ListingCount::kAll);
 }
 
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix) {

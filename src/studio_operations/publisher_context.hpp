@@ -14,6 +14,8 @@
 
 namespace rankcast {
 
+class Credentials;
+
 using WarningHandler = std::function<void(const std::string& message)>;
 
 inline constexpr Duration kProgressInterval = 100ms;
@@ -112,7 +114,18 @@ RecordSet look_up_name(const PublisherContext& context, const std::string& name)
 std::vector<PublicationInfo> list_publications(const PublisherContext& context,
                                                const std::string& name_prefix);
 
-/// The same without the channels.
+struct OriginListing {
+  OriginEndpoint origin;
+  std::vector<PublicationInfo> publications;
+};
+
+/// Returns the listing of each origin that answers within 2 s of the first one, or within twice its time. The
+/// origins can differ in the keys that they trust. `role` is Role::kPublisher or Role::kClient.
+std::vector<OriginListing> list_each_origin(const PublisherContext& context, const std::string& name_prefix,
+                                            Role role,
+                                            const std::shared_ptr<Credentials>& credentials = nullptr);
+
+/// Returns the manifests of list_publications(), without the channels.
 std::vector<Manifest> list_manifests(const PublisherContext& context, const std::string& name_prefix);
 
 /// Adds socket 0, on an ephemeral port.

@@ -46,13 +46,16 @@ class Mirror:
         self.address = f"https://{listen}/games"
         return self
 
+    def make_sync_command(self, *arguments, origins=None):
+        keys = self.network.keys
+        return [RANKCAST, "mirror", self.directory, *arguments,
+                *repeat_option("--origin", origins or self.network.origins), "--trust", keys.public_key,
+                "--network-key", keys.network_key, "--json"]
+
     def run_sync(self, *arguments, expected_code=0, command_prefix=()):
         """Returns the JSON report."""
-        keys = self.network.keys
-        return json.loads(run_command(
-            *command_prefix, RANKCAST, "mirror", self.directory, *arguments,
-            *repeat_option("--origin", self.network.origins), "--trust", keys.public_key, "--network-key",
-            keys.network_key, "--json", expected_code=expected_code).stdout)
+        return json.loads(run_command(*command_prefix, *self.make_sync_command(*arguments),
+                                      expected_code=expected_code).stdout)
 
     def list_files(self):
         return sorted(path for path in self.directory.rglob("*") if path.is_file())

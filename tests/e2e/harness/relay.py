@@ -1,4 +1,5 @@
 """A UDP relay that loses datagrams, has outages and rebinds like a NAT."""
+import collections
 import math
 import random
 import selectors
@@ -12,14 +13,17 @@ class Relay:
     The relay drops everything in both directions while `downstream_bytes` is at least `byte_limit`, so a test
     can hold a transfer at a known position. A test can assign `byte_limit` at any time.
     After every `rebind_interval_bytes` downstream, the relay changes its source port toward the target.
-    It ignores all source ports after the first `max_client_count`.
+    It ignores all source ports after the first `max_client_count`, and sends each one about
+    `client_byte_limit` bytes.
     """
 
     def __init__(self, target, loss_rate=0.0, byte_limit=math.inf, rebind_interval_bytes=math.inf,
-                 address="127.0.0.1:0", max_client_count=math.inf):
+                 address="127.0.0.1:0", max_client_count=math.inf, client_byte_limit=math.inf):
         host, _, port = target.rpartition(":")
         self.byte_limit = byte_limit
         self.downstream_bytes = 0
+        self._client_byte_limit = client_byte_limit
+        self._bytes_by_client = collections.Counter()
         self.dropped_count = 0
         self.rebind_count = 0
         self._target = (host, int(port))
@@ -76,11 +80,13 @@ class Relay:
 
     def _forward_datagram(self, ready_socket, client_address):
         datagram, source = ready_socket.recvfrom(65536)
-        is_client_blocked = (client_address or source) in self._blocked_clients
+        is_client_blocked = ((client_address or source) in self._blocked_clients
+                             or self._bytes_by_client[client_address] >= self._client_byte_limit)
         if self.is_blocked() or is_client_blocked or self._random.random() < self._loss_rate:
             self.dropped_count += 1
         elif client_address:
             self.downstream_bytes += self._listen_socket.sendto(datagram, client_address)
+            self._bytes_by_client[client_address] += len(datagram)
         elif source in self._upstream_sockets or len(self._upstream_sockets) < self._max_client_count:
             if source not in self._upstream_sockets:
                 self._upstream_sockets[source] = self._open_socket(source)
