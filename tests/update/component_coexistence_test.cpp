@@ -136,6 +136,23 @@ TEST_F(ComponentCoexistenceTest, AdoptionReadsThePathsThatTheIndexHasForgotten) 
   expect_installation(version, make_files(12));
 }
 
+TEST_F(ComponentCoexistenceTest, CopyOfTheRecordsThatCannotChangeFailsOnlyAnUpdateOfTheFiles) {
+  const Version first = publish_component("game", make_text_files({{"game", "1"}}));
+  const Version second = publish_component("game", make_text_files({{"game", "2"}}));
+  ASSERT_TRUE(install_version(first));
+  disk.set_fault_injector([](testbed::DiskOperation operation, const std::filesystem::path& path) {
+    return operation != testbed::DiskOperation::kRead && path.filename() == kPortableRecordsName
+               ? testbed::DiskFault::kIoError
+               : testbed::DiskFault::kNone;
+  });
+  channel_name = "/game/stable";
+  EXPECT_TRUE(install_version(first) && install_version(first));
+  EXPECT_FALSE(install_version(second));
+  disk.set_fault_injector({});
+  ASSERT_TRUE(install_version(second));
+  EXPECT_EQ(read_version_records(disk, kOutputPath).value().at(0).provenance.version_name, second->name);
+}
+
 // Release 0.3.0 keeps the fields of a provenance when it installs other files.
 TEST_F(ComponentCoexistenceTest, StatementOfARecordHoldsOnlyForItsFiles) {
   ASSERT_TRUE(install_version(publish_component("game", make_text_files({{"game", "1"}}))));

@@ -161,7 +161,12 @@ class SharedPathPlanner {
     const auto is_supplier = [&](const ListedEntry& listed) { return !first.overrides_entry(listed); };
     if (state.occupant) {
       const ListedEntry* remaining = find_content(state.others, state.occupant->content);
-      if (remaining != nullptr && is_supplier(*remaining)) {
+      // The file of a version without a rank can equal the one that has overridden `first`.
+      const bool is_override =
+          !state.has_occupant(first) && std::ranges::any_of(state.replaced, [&](const ListedEntry& replaced) {
+            return replaced.overrides_entry(first) && state.has_occupant(replaced);
+          });
+      if (remaining != nullptr && is_supplier(*remaining) && !is_override) {
         keep_occupant(state, *remaining, change);
         if (change.method == SupplyMethod::kKeep) change.supplier.reset();
         return plan_removal(state, change);

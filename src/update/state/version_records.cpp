@@ -125,9 +125,16 @@ Result<OutputRecords> read_record_files(FileSystem& file_system, const std::file
   return records;
 }
 
+std::multiset<ShortHash> list_table_hashes(std::span<const VersionRecord> records) {
+  std::multiset<ShortHash> hashes;
+  for (const VersionRecord& record : records) hashes.insert(record.provenance.table_hash);
+  return hashes;
+}
+
 /// Only a copy of the output needs the file, so it is removed if it cannot be written. An outdated one would
 /// count as that of a restored backup. It leaves an equal file untouched.
 Result<> update_portable_records(const StateDirectory& state, bool is_needed,
+                                 const std::multiset<ShortHash>& table_hashes,
                                  const BlockSource& write_fields) {
   FileSystem& file_system = state.get_file_system();
   const std::filesystem::path path = state.get_output_path() / kPortableRecordsName;
@@ -145,7 +152,11 @@ Result<> update_portable_records(const StateDirectory& state, bool is_needed,
                          .and_then([](const auto& file) { return file->sync_data(); })
                          .and_then([&] { return confined_file_system->rename_file(new_path, path); })) {
     std::ignore = confined_file_system->remove_file(new_path);
-    if (Result<> result = confined_file_system->remove_file(path); !result && is_file) return result;
+    if (Result<> result = confined_file_system->remove_file(path); !result && is_file) {
+      // A read-only output can keep a copy that has the same files.
+      const auto fields = read_state_file(file_system, path);
+      if (!fields || list_table_hashes(parse_version_records(*fields)) != table_hashes) return result;
+    }
   }
   return file_system.sync_directory(state.get_output_path());
 }
@@ -163,9 +174,11 @@ Result<> write_installed_records(const StateDirectory& state, const VersionRecor
   if (first_files == nullptr && records.empty()) remove_cached_indexes(state);
   RANKCAST_RETURN_IF_ERROR(write_copied_state_file(state.get_file_system(), state.get_path() / kRecordsName,
                                                    state.get_path() / kRecordsCopyName, write_fields));
+  std::multiset<ShortHash> table_hashes = list_table_hashes(records);
+  if (first_files != nullptr) table_hashes.insert(first.provenance.table_hash);
   return update_portable_records(
       state, (first_files != nullptr && has_statement(first)) || std::ranges::any_of(records, has_statement),
-      write_fields);
+      table_hashes, write_fields);
 }
 
 Result<> write_leftovers(const StateDirectory& state, std::span<const VersionRecord> leftovers) {
