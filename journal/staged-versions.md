@@ -23,6 +23,20 @@ A staged version is an index, a list of staged files and a source, and nothing c
 
 The file `names` of a parked version is gone: damage to it made a sweep delete the staged files. A sweep now reads the plans, and each plan has a copy.
 
+## Several components
+
+`commit` installed one component after the other, so an error left a new expansion beside the old game, and `recover` had nothing to do.
+
+| Option | Result |
+|---|---|
+| One plan and one log for all components | It rolls back as a whole. But the planner, the table of shared paths, the staged names and the record all take one version, and the log needs a format that 0.5.0 cannot recover. Not built |
+| Merge the plans only if they share no path | It omits the overriding packs, which depend most on their game |
+| **Check all, and then roll forward** | Chosen |
+
+Each component is planned and its staged files are hashed before the first change, so a damaged or edited file changes nothing. The last phase of the first component, which the log protects, marks the others as due.
+A recovery commits them. If one can no longer be committed, `recover` exits 7 until a fetch or a `discard`; before, it exited 0 with the mixed components.
+Between two components, the output has no marker, so a launcher that only looks for that file still sees them mixed. `recover` and `is_update_in_progress` do not.
+
 ## What went wrong on the way
 
 - The first version probed the directories again at each commit. A kill then left a probe file in the output, which the exFAT and NTFS recovery tests found. The commit now keeps the stored locations

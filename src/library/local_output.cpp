@@ -18,7 +18,10 @@ std::filesystem::path resolve_output_path(const std::filesystem::path& path) {
 
 bool is_update_in_progress(const std::filesystem::path& output_path) {
   const Result<std::filesystem::path> path = get_platform().resolve_path(output_path);
-  return !output_path.empty() && path && has_unfinished_commit(get_platform().get_file_system(), *path);
+  FileSystem& file_system = get_platform().get_file_system();
+  return !output_path.empty() && path &&
+         (has_unfinished_commit(file_system, *path) ||
+          has_due_version(file_system, remove_trailing_separator(*path)) == true);
 }
 
 Outcome commit_output(const std::filesystem::path& output_path) try {

@@ -175,3 +175,18 @@ def test_stored_single_file_is_updated(network, state):
     else:
         assert (stored.fetch_name("/file/next")["slices_received"] == 0) == (state == "file-preloaded")
     run_command("cmp", write_version(network.make_path("file"), 4), stored.output_path)
+
+
+def test_damaged_staged_file_of_any_component_keeps_all_from_being_installed(network):
+    stored = StoredComponents(network, "several-staged")
+    staged_paths = sorted(Path(f"{stored.output_path}.rankcast/staging").iterdir())
+    assert len(staged_paths) >= 3
+    for path in staged_paths:
+        data = path.read_bytes()
+        path.write_bytes(bytes(len(data)))
+        assert "has changed" in run_rankcast("commit", stored.output_path, expected_code=6).stderr
+        assert json.loads(run_rankcast("recover", stored.output_path, "--json").stdout)["action"] == "none"
+        stored.assert_versions(**STORED_VERSIONS)
+        path.write_bytes(data)
+    run_rankcast("commit", stored.output_path)
+    stored.assert_versions(**STORED_VERSIONS | SEVERAL_VERSIONS)

@@ -54,6 +54,15 @@ class FailedCallTest : public TreeFixture {
     });
   }
 
+  /// A rollback of `game2` is as good a result, and the next command writes a record that this one could not.
+  Result<std::string> run_recovery() {
+    return recover_output(file_system, kOutputPath).and_then([this](const RecoveryReport& report) {
+      file_system.hook = {};
+      std::ignore = recover_output(disk, kOutputPath);
+      return report.action == RecoveryAction::kRolledBack ? run_fetch(game2) : std::string();
+    });
+  }
+
   void install_versions(const std::vector<Version>& versions) {
     for (const Version& version : versions) ASSERT_TRUE(run_fetch(version));
   }
@@ -62,14 +71,14 @@ class FailedCallTest : public TreeFixture {
     for (const Version& version : versions) ASSERT_TRUE(run_fetch(version, {.defers_commit = true}));
   }
 
-  /// Leaves the parts of two versions, and the log.
-  void interrupt_fetch(const Version& version) {
+  /// Leaves the parts of two versions of the game, and the log.
+  void interrupt_command(const Command& command) {
     bool is_killed = false;
     file_system.hook = [&](const std::filesystem::path& source, const std::filesystem::path& destination) {
       is_killed |= source != destination && destination == "/games/output/game";
       return is_killed ? make_error(ErrorCode::kIo, "killed") : Result<>();
     };
-    ASSERT_FALSE(run_fetch(version));
+    ASSERT_FALSE(command());
     file_system.hook = {};
   }
 
@@ -182,20 +191,20 @@ TEST_F(FailedCallTest, Discard) {
 
 TEST_F(FailedCallTest, Recovery) {
   install_versions({game1, pack1});
-  interrupt_fetch(game2);
-  sweep_calls([this] {
-    return recover_output(file_system, kOutputPath).and_then([this](const RecoveryReport& report) {
-      file_system.hook = {};
-      // A rollback is as good a result, and the next command writes a record that this one could not.
-      std::ignore = recover_output(disk, kOutputPath);
-      return report.action == RecoveryAction::kRolledBack ? run_fetch(game2) : std::string();
-    });
-  });
+  interrupt_command([this] { return run_fetch(game2); });
+  sweep_calls([this] { return run_recovery(); });
+}
+
+TEST_F(FailedCallTest, RecoveryBetweenTwoComponents) {
+  install_versions({game1, pack1});
+  stage_versions({pack2, game2});
+  interrupt_command([this] { return run_commit(); });
+  sweep_calls([this] { return run_recovery(); });
 }
 
 TEST_F(FailedCallTest, UpdateAfterAnInterruptedCommit) {
   install_versions({game1, pack1});
-  interrupt_fetch(game2);
+  interrupt_command([this] { return run_fetch(game2); });
   sweep_calls([this] { return run_fetch(game3); });
 }
 

@@ -144,7 +144,8 @@ class StagingModelTest : public TreeFixture {
     install_staged_versions();
   }
 
-  /// One change of the disk fails, or after a kill all later ones too. No staged version may be lost.
+  /// One change of the disk fails, or after a kill all later ones too. The recovery must leave all staged
+  /// versions installed, or all staged.
   void interrupt_commit(bool is_killed) {
     // The model could not tell whether a version that equals the installed one is still staged.
     if (count_staged_versions() == 0 ||
@@ -152,7 +153,8 @@ class StagingModelTest : public TreeFixture {
           return component.staged != nullptr && component.staged == component.installed;
         }))
       return;
-    int64_t remaining_count = 1 + random_.sample_below(80 * count_staged_versions());
+    const size_t staged_count = count_staged_versions();
+    int64_t remaining_count = 1 + random_.sample_below(80 * staged_count);
     note_step(is_killed ? "killed commit" : "failed commit", std::to_string(remaining_count));
     disk.set_fault_injector([&](testbed::DiskOperation kind, const std::filesystem::path& /*path*/) {
       if (kind == testbed::DiskOperation::kRead) return testbed::DiskFault::kNone;
@@ -175,6 +177,7 @@ class StagingModelTest : public TreeFixture {
       if (component.staged != nullptr && files[path] == component.staged->files.at(path))
         component.installed = std::exchange(component.staged, nullptr);
     }
+    EXPECT_THAT(count_staged_versions(), testing::AnyOf(0, staged_count)) << trace_;
     if (count_staged_versions() > 0) note_step("still staged");
   }
 

@@ -381,8 +381,9 @@ Result<> DirectoryCommit::finish_commit() {
   }
   if (plan_->is_first_installation)
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(output_path.parent_path()));
-  // These two need no free space, so a full disk cannot keep the launcher from starting the new version.
+  // These steps need no data blocks, so a full disk cannot keep the launcher from starting the new version.
   RANKCAST_RETURN_IF_ERROR(editor_.delete_backups());
+  RANKCAST_RETURN_IF_ERROR(mark_remaining_versions_due(*state_, *plan_));
   RANKCAST_RETURN_IF_ERROR(remove_marker());
   const TreeIndex* recorded_index = plan_->recorded_index ? &*plan_->recorded_index : index_;
   RANKCAST_RETURN_IF_ERROR(

@@ -1,5 +1,7 @@
 #include "update/commit/recovery.hpp"
 
+#include "update/commit/staged_commit.hpp"
+
 namespace rankcast {
 
 Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesystem::path& output_path) {
@@ -17,14 +19,23 @@ Result<RecoveryReport> recover_output(FileSystem& file_system, const std::filesy
     RANKCAST_RETURN_IF_ERROR(status);
     const auto marker = file_system.get_link_status(output_path / kUpdateMarkerName);
     RANKCAST_RETURN_IF_ERROR(marker);
-    if (!*marker) return RecoveryReport();
+    const Result<bool> is_interrupted = *marker ? true : has_due_version(file_system, output_path);
+    // Without the right to list the state directory, this user cannot commit a version either.
+    if (!is_interrupted && is_interrupted.error().file_cause != FileErrorCause::kAccessDenied)
+      return tl::unexpected(is_interrupted.error());
+    if (is_interrupted != true) return RecoveryReport();
   }
   const Result<StateDirectory> state = StateDirectory::open(file_system, output_path);
   RANKCAST_RETURN_IF_ERROR(state);
   StagingLocations locations(*state);
   Result<RecoveryAction> action = recover_directory(*state, locations);
+  if (action) {
+    action = commit_due_versions(*state, locations).map([&](bool has_committed) {
+      return has_committed ? RecoveryAction::kCompleted : *action;
+    });
+  }
   // On a full disk, only the record of the whole version is missing. The log stays for the next recovery.
-  if (!action &&
+  if (!action && has_due_version(file_system, output_path) == false &&
       CommitLog(file_system, state->get_path()).find_phase().value_or(std::nullopt) ==
           CommitPhase::kCommitted &&
       !file_system.get_status(state->get_provisional_root()).value_or(FileStatus()) &&

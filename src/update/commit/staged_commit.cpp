@@ -1,5 +1,7 @@
 #include "update/commit/staged_commit.hpp"
 
+#include <ranges>
+
 #include "base/geometry.hpp"
 #include "tree/preload_plan.hpp"
 #include "update/commit/staged_versions.hpp"
@@ -93,6 +95,64 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   return commit_version(state, locations, staged.get_index(), *plan);
 }
 
+/// Fails if the commit of `staged` would now fail. Its plan gets the times of the staged files, so that the
+/// commit does not read them again.
+Result<> rehearse_commit(const StateDirectory& state, StagingLocations& locations, StagedVersion& staged) {
+  FileSystem& file_system = state.get_file_system();
+  auto& [staged_plan, staged_index] = staged.commit.value();
+  const FileTable& files = staged.get_index().files;
+  const Result<CommitPlan> plan =
+      plan_staged_update(state, locations, staged.get_index(), staged_plan, staged_index.files);
+  RANKCAST_RETURN_IF_ERROR(plan);
+  std::vector<std::filesystem::path> paths;
+  for (const TreeEntry& entry : files.get_entries()) {
+    EntryPlan entry_plan = plan->entries[files.get_entry_index(entry)];
+    if (entry_plan.action != EntryAction::kInstall || !is_file_type(entry.type)) continue;
+    const std::filesystem::path& path =
+        paths.emplace_back(locations.get_staged_path(*plan, entry, entry_plan));
+    const auto status = file_system.get_link_status(path);
+    RANKCAST_RETURN_IF_ERROR(status);
+    const Result<bool> is_intact =
+        *status ? check_entry_content(file_system, path, **status, get_listed_content(files, entry),
+                                      entry_plan.verified_times, TimeComparison::kBothTimes)
+                : false;
+    RANKCAST_RETURN_IF_ERROR(is_intact);
+    if (!*is_intact) {
+      return make_error(ErrorCode::kIo, "the staged copy of {} has changed since {} was staged",
+                        (state.get_output_path() / entry.get_path()).string(), plan->name);
+    }
+    const std::optional<size_t> index = staged_index.files.find_entry(entry.get_path());
+    if (index && staged_plan.entries[*index].action == EntryAction::kInstall)
+      staged_plan.entries[*index].verified_times = entry_plan.verified_times;
+  }
+  // The commit syncs only the staged files without times.
+  return file_system.sync_shared_paths(paths.size(), [&](size_t index) { return paths[index]; });
+}
+
+/// Components that were staged together can depend on each other, so each is checked before the first change.
+Result<> commit_versions(const StateDirectory& state, StagingLocations& locations,
+                         std::span<StagedVersion> versions, uint64_t fetch_id) {
+  for (const StagedVersion& staged : versions) RANKCAST_RETURN_IF_ERROR(check_staged_version(state, staged));
+  for (StagedVersion& staged : versions | std::views::drop(1)) {
+    if (staged.commit) RANKCAST_RETURN_IF_ERROR(rehearse_commit(state, locations, staged));
+  }
+  for (const StagedVersion& staged : versions)
+    RANKCAST_RETURN_IF_ERROR(commit_staged_version(state, locations, staged, fetch_id));
+  return {};
+}
+
+/// Returns the other staged versions. `withdrawn_version` gets one of the removed ones.
+Result<std::vector<StagedVersion>> remove_withdrawn_versions(const StateDirectory& state,
+                                                             ContentReference& withdrawn_version) {
+  return remove_staged_versions(state, [&](const StagedVersion& staged) {
+    return read_staged_publication(state.get_file_system(), staged.directory)
+        .map([&](const StagedPublication& publication) {
+          if (publication.is_withdrawn) withdrawn_version = publication.version;
+          return publication.is_withdrawn;
+        });
+  });
+}
+
 /// Without a log, a staged version can repair an output that has parts of two versions.
 Result<RecoveryAction> recover_before_commit(const StateDirectory& state, StagingLocations& locations) {
   const auto phase = CommitLog(state.get_file_system(), state.get_path()).find_phase();
@@ -105,33 +165,42 @@ Result<RecoveryAction> recover_before_commit(const StateDirectory& state, Stagin
 Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& locations, uint64_t fetch_id) {
   const Result<RecoveryAction> action = recover_before_commit(state, locations);
   RANKCAST_RETURN_IF_ERROR(action);
-  Result<> empty_result =
-      *action == RecoveryAction::kCompleted ? Result<>() : make_unstaged_error(state.get_output_path());
-  const auto versions = remove_staged_versions(state, [&](const StagedVersion& staged) {
-    return read_staged_publication(state.get_file_system(), staged.directory)
-        .map([&](const StagedPublication& publication) {
-          if (publication.is_withdrawn && !empty_result) {
-            empty_result = make_error(ErrorCode::kNotFound,
-                                      "{} is no longer staged for {}, because it is withdrawn or replaced",
-                                      to_string(publication.version), state.get_output_path().string());
-          }
-          return publication.is_withdrawn;
-        });
-  });
+  ContentReference withdrawn_version;
+  auto versions = remove_withdrawn_versions(state, withdrawn_version);
   RANKCAST_RETURN_IF_ERROR(versions);
-  if (versions->empty()) return empty_result;
+  if (versions->empty()) {
+    if (*action == RecoveryAction::kCompleted) return {};
+    if (withdrawn_version.name.empty()) return make_unstaged_error(state.get_output_path());
+    return make_error(ErrorCode::kNotFound,
+                      "{} is no longer staged for {}, because it is withdrawn or replaced",
+                      to_string(withdrawn_version), state.get_output_path().string());
+  }
   if (*action == RecoveryAction::kRolledBack) {
     return make_error(ErrorCode::kIo, "the interrupted commit of {} has failed, and is rolled back",
                       state.get_output_path().string());
   }
-  // Components that were staged together can depend on each other.
-  for (const StagedVersion& staged : *versions) RANKCAST_RETURN_IF_ERROR(check_staged_version(state, staged));
-  for (const StagedVersion& staged : *versions)
-    RANKCAST_RETURN_IF_ERROR(commit_staged_version(state, locations, staged, fetch_id));
-  return {};
+  return commit_versions(state, locations, *versions, fetch_id);
 }
 
 }  // namespace
+
+Result<bool> commit_due_versions(const StateDirectory& state, StagingLocations& locations) {
+  const Result<bool> is_due = has_due_version(state.get_file_system(), state.get_output_path());
+  if (is_due != true) return is_due;
+  ContentReference withdrawn_version;
+  auto versions = remove_withdrawn_versions(state, withdrawn_version);
+  RANKCAST_RETURN_IF_ERROR(versions);
+  std::erase_if(*versions, [](const StagedVersion& staged) { return !staged.directory.is_due; });
+  Result<> result = commit_versions(state, locations, *versions, 0);
+  if (!result && result.error().file_cause == FileErrorCause::kOther) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} has only some of the versions that were staged together: {}\n  fetch the others, or "
+        "discard them",
+        state.get_output_path().string(), result.error().message);
+  }
+  return result.map([] { return true; });
+}
 
 Result<> record_staged_file(FileSystem& file_system, const std::filesystem::path& output_path,
                             StagingArea& staging, uint64_t size_bytes, const Digest& file_hash,

@@ -49,6 +49,20 @@ Result<> write_staged_version(const StateDirectory& state, const CommitPlan& pla
                                  std::bind_front(write_commit_plan, std::cref(plan), std::cref(index)));
 }
 
+Result<> mark_remaining_versions_due(const StateDirectory& state, const CommitPlan& plan) {
+  if (plan.is_uninstall || !plan.has_changes()) return {};
+  auto versions = read_staged_versions(state.get_file_system(), state.get_path());
+  RANKCAST_RETURN_IF_ERROR(versions);
+  // A fetch removes the staged version of its component before its commit.
+  if (std::erase_if(*versions, [&](const StagedVersion& staged) {
+        return staged.commit && staged.commit->plan.name == plan.name;
+      }) == 0)
+    return {};
+  for (const StagedVersion& staged : *versions)
+    RANKCAST_RETURN_IF_ERROR(mark_due(state.get_file_system(), staged.directory));
+  return {};
+}
+
 Result<std::vector<StagedVersion>> remove_staged_versions(const StateDirectory& state,
                                                           const StagedVersionFilter& is_removed) {
   auto versions = read_staged_versions(state.get_file_system(), state.get_path());

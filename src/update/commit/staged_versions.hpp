@@ -31,6 +31,9 @@ Result<std::vector<StagedVersion>> read_staged_versions(FileSystem& file_system,
 Result<> write_staged_version(const StateDirectory& state, const CommitPlan& plan, const TreeIndex& index,
                               const SourceRecorder& record_source);
 
+/// For the end of the commit of `plan`. If its version is staged, the other staged ones become due.
+Result<> mark_remaining_versions_due(const StateDirectory& state, const CommitPlan& plan);
+
 /// Removes the versions that `is_removed` selects, and the remains of interruptions. Returns the others. The
 /// staged files remain for the next sweep.
 Result<std::vector<StagedVersion>> remove_staged_versions(const StateDirectory& state,

@@ -3,6 +3,7 @@
 #include "client/staging_area.hpp"
 #include "update/commit/directory_commit.hpp"
 #include "update/commit/partial_downloads.hpp"
+#include "update/commit/staged_commit.hpp"
 #include "update/preload/preload_set.hpp"
 
 namespace rankcast {
@@ -55,6 +56,9 @@ Result<> remove_staged_entries(const StateDirectory& state, RemovalScope scope,
   // Without an unfinished log, no recovery needs the staged files of an output that only a fetch can repair.
   if (!action && (action.error().code != ErrorCode::kConflict || log.find_phase() != std::nullopt))
     return tl::unexpected(action.error());
+  // If that fails, the discard is the way to keep the components as they are.
+  if (action && scope == RemovalScope::kStagedVersionAndPreload)
+    std::ignore = commit_due_versions(state, locations);
   RANKCAST_RETURN_IF_ERROR(remove_selected_versions(state, is_removed));
   if (scope == RemovalScope::kStagingRecords) return {};
   if (scope == RemovalScope::kStagedVersion) return remove_unlisted_entries(state, locations);

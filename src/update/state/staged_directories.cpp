@@ -6,6 +6,7 @@ namespace rankcast {
 namespace {
 
 constexpr std::string_view kParkedDirectoryName = "parked";
+constexpr std::string_view kDueMarkerName = "staged-due";
 
 bool is_staged_record_name(const std::string& name) {
   return name == kStagedPlanName || name.starts_with("staged-");
@@ -16,6 +17,12 @@ StagedKind get_staged_kind(const std::vector<std::string>& names) {
   return std::ranges::count(names, kStagedFileRecordName) > 0 ? StagedKind::kFile : StagedKind::kIncomplete;
 }
 
+StagedDirectory describe_staged_directory(const std::filesystem::path& path,
+                                          const std::vector<std::string>& names) {
+  const StagedKind kind = get_staged_kind(names);
+  return {path, kind, kind == StagedKind::kDirectory && std::ranges::count(names, kDueMarkerName) > 0};
+}
+
 }  // namespace
 
 Result<std::vector<StagedDirectory>> list_staged_directories(FileSystem& file_system,
@@ -24,15 +31,15 @@ Result<std::vector<StagedDirectory>> list_staged_directories(FileSystem& file_sy
   RANKCAST_RETURN_IF_ERROR(names);
   std::vector<StagedDirectory> directories;
   if (std::ranges::any_of(*names, is_staged_record_name))
-    directories.push_back({state_path, get_staged_kind(*names)});
+    directories.push_back(describe_staged_directory(state_path, *names));
   if (std::ranges::count(*names, kParkedDirectoryName) == 0) return directories;
   const auto numbers = list_optional_directory(file_system, state_path / kParkedDirectoryName);
   RANKCAST_RETURN_IF_ERROR(numbers);
   for (const std::string& number : *numbers) {
     const std::filesystem::path path = state_path / kParkedDirectoryName / number;
-    const auto kind = list_optional_directory(file_system, path).map(get_staged_kind);
-    RANKCAST_RETURN_IF_ERROR(kind);
-    directories.push_back({path, *kind});
+    const auto record_names = list_optional_directory(file_system, path);
+    RANKCAST_RETURN_IF_ERROR(record_names);
+    directories.push_back(describe_staged_directory(path, *record_names));
   }
   return directories;
 }
@@ -48,6 +55,22 @@ Result<std::filesystem::path> create_staged_directory(const StateDirectory& stat
   RANKCAST_RETURN_IF_ERROR(file_system.create_directories(path));
   // The write of a record syncs only its directory and the parent of that.
   return file_system.sync_directory(state.get_path()).map([&] { return path; });
+}
+
+Result<> mark_due(FileSystem& file_system, const StagedDirectory& directory) {
+  RANKCAST_RETURN_IF_ERROR(
+      file_system.open_replacement_file(directory.path / kDueMarkerName, OpenMode::kReadWriteOrCreate, {}));
+  return file_system.sync_directory(directory.path);
+}
+
+Result<bool> has_due_version(FileSystem& file_system, const std::filesystem::path& output_path) {
+  const auto status = file_system.get_status(output_path);
+  RANKCAST_RETURN_IF_ERROR(status);
+  if (!status->value_or(FileStatus()).is_directory) return false;
+  return StateDirectory::find_checked_path(file_system, output_path)
+      .and_then(std::bind_front(list_staged_directories, std::ref(file_system)))
+      .map(
+          [](const auto& directories) { return std::ranges::any_of(directories, &StagedDirectory::is_due); });
 }
 
 Result<> remove_staged_directory(const StateDirectory& state, const std::filesystem::path& directory) {

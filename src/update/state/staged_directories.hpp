@@ -20,6 +20,9 @@ enum class StagedKind : uint8_t {
 struct StagedDirectory {
   std::filesystem::path path;
   StagedKind kind = StagedKind::kIncomplete;
+
+  /// A commit has installed a version that was staged together with this one, so a recovery installs it too.
+  bool is_due = false;
 };
 
 /// It needs no lock.
@@ -28,6 +31,12 @@ Result<std::vector<StagedDirectory>> list_staged_directories(FileSystem& file_sy
 
 /// Returns a durable directory that no staged version uses.
 Result<std::filesystem::path> create_staged_directory(const StateDirectory& state);
+
+/// Durably sets StagedDirectory::is_due.
+Result<> mark_due(FileSystem& file_system, const StagedDirectory& directory);
+
+/// Returns whether an existing output has a version that is due. It needs no lock.
+Result<bool> has_due_version(FileSystem& file_system, const std::filesystem::path& output_path);
 
 /// Durably removes the record, and then the source. The staged files remain for the next sweep.
 Result<> remove_staged_directory(const StateDirectory& state, const std::filesystem::path& directory);
