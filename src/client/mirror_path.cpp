@@ -28,12 +28,14 @@ void MirrorPath::RetryState::record_failure(TimePoint now, const Error& new_erro
     next_time = now + apply_doublings(kFirstMirrorRetryDelay, failure_count++, kMaxMirrorRetryDoublings);
 }
 
-MirrorPath::MirrorPath(PathSet& paths, PathIndex index, Consumer& consumer, MirrorListener& listener)
+MirrorPath::MirrorPath(PathSet& paths, PathIndex index, Consumer& consumer, MirrorListener& listener,
+                       MirrorRecordQuery query)
     : paths_(&paths),
       index_(index),
       source_(paths.get_options(index).mirror.get()),
       consumer_(&consumer),
       listener_(&listener),
+      query_(std::move(query)),
       received_bytes_(source_->get_received_bytes()),
       sent_bytes_(source_->get_sent_bytes()) {}
 
@@ -50,9 +52,9 @@ bool MirrorPath::update_state(TimePoint now) {
   return paths_->is_path_enabled(index_);
 }
 
-void MirrorPath::refresh_record(TimePoint now, const MirrorRecordQuery& query) {
+void MirrorPath::refresh_record(TimePoint now) {
   if (record_request_ || now < record_retry_.next_time) return;
-  record_request_ = source_->request_record(query, std::bind_front(&MirrorPath::handle_answer, this));
+  record_request_ = source_->request_record(query_, std::bind_front(&MirrorPath::handle_answer, this));
 }
 
 void MirrorPath::handle_answer(TimePoint now, Result<MirrorAnswer> answer) {
@@ -66,6 +68,7 @@ void MirrorPath::handle_answer(TimePoint now, Result<MirrorAnswer> answer) {
   record_retry_.error.reset();
   record_retry_.next_time =
       now + std::clamp((answer->expiry_time - now) / 2, kFirstMirrorRetryDelay, kRecordRefreshInterval);
+  version_query_.name = answer->records.back().get_name();
   content_secret_ = answer->content_secret;
   answer_ = std::move(*answer);
 }
@@ -81,6 +84,12 @@ void MirrorPath::reject_record(TimePoint now, const Error& error) {
   answer_.reset();
   record_retry_.next_time = now;
   record_retry_.record_failure(now, error);
+}
+
+void MirrorPath::retry_refusal() {
+  if (!has_refusal()) return;
+  discard_record();
+  record_retry_ = range_retry_ = {};
 }
 
 bool MirrorPath::has_requests() const {
@@ -111,7 +120,7 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
         return std::min(begin + max_count, source_->get_range_end(content, begin));
       });
   if (!taken) return 0;
-  request->query = {taken->content, taken->range, content_secret_};
+  request->query = {taken->content, taken->range, version_query_, content_secret_};
   request->start_time = request->generation_start_time = now;
   request->count = taken->range.end - taken->range.begin;
   request->handle = source_->request_range(
@@ -155,7 +164,7 @@ void MirrorPath::handle_request_end(TimePoint now, RangeRequest& request, const 
 
 void MirrorPath::return_request(RangeRequest& request) {
   if (!std::exchange(request.handle, nullptr)) return;
-  const auto& [content, range, content_secret] = request.query;
+  const auto& [content, range, version, content_secret] = request.query;
   if (range.begin < range.end && ContentLayout(content->size_bytes).is_hash_page(range.begin)) {
     consumer_->request_generation(content, range.begin);
   } else {

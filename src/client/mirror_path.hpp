@@ -19,7 +19,8 @@ class MirrorListener {
 class MirrorPath {
  public:
   /// The references outlive the path. `index` is that of a mirror.
-  MirrorPath(PathSet& paths, PathIndex index, Consumer& consumer, MirrorListener& listener);
+  MirrorPath(PathSet& paths, PathIndex index, Consumer& consumer, MirrorListener& listener,
+             MirrorRecordQuery query);
   MirrorPath(const MirrorPath&) = delete;
   MirrorPath& operator=(const MirrorPath&) = delete;
 
@@ -27,9 +28,15 @@ class MirrorPath {
   bool update_state(TimePoint now);
 
   /// Requests the record if that is due.
-  void refresh_record(TimePoint now, const MirrorRecordQuery& query);
+  void refresh_record(TimePoint now);
   void discard_record();
   void reject_record(TimePoint now, const Error& error);
+
+  /// Returns whether the console lacks a key. retry_refusal() forgets that, after a renewal of the token.
+  [[nodiscard]] bool has_refusal() const {
+    return get_error() && get_error()->code == ErrorCode::kNotEntitled;
+  }
+  void retry_refusal();
 
   /// Takes at most `max_count` generations from the consumer for a free connection, and returns their bytes.
   size_t start_request(TimePoint now, GenerationIndex max_count, TakenGenerations selection);
@@ -86,10 +93,12 @@ class MirrorPath {
   MirrorSource* source_;
   Consumer* consumer_;
   MirrorListener* listener_;
+  MirrorRecordQuery query_;
   uint64_t received_bytes_;  ///< Of the source, at the last update. So is the next.
   uint64_t sent_bytes_;
   std::optional<MirrorAnswer> answer_;
-  std::optional<Digest> content_secret_;  ///< It outlasts the answer.
+  MirrorRecordQuery version_query_ = query_;  ///< For the target of a channel, once an answer has named it.
+  std::optional<Digest> content_secret_;      ///< It outlasts the answer.
   bool has_answered_ = false;
   MirrorRequest record_request_;
   RetryState record_retry_;

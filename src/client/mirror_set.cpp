@@ -22,14 +22,14 @@ constexpr Duration kUnannouncedWait = 2s;
 /// Under a rate limit, a request has the bytes of this time, but at least one generation.
 constexpr Duration kPacedRequestDuration = 250ms;
 
-Result<std::optional<ReleaseKey>> get_name_key(const std::shared_ptr<const TrustStore>& trust_store,
-                                               const std::shared_ptr<Credentials>& credentials,
-                                               const std::string& name) {
+Result<std::optional<NameKeys>> get_name_keys(const std::shared_ptr<const TrustStore>& trust_store,
+                                              const std::shared_ptr<Credentials>& credentials,
+                                              const std::string& name) {
   if (trust_store->find_restriction(name) == nullptr) return std::nullopt;
   if (!credentials)
     return make_error(ErrorCode::kNotEntitled, "{} is restricted: no token was given (--token)", name);
   const Credentials::State state = credentials->get_state();
-  if (const std::optional<ReleaseKey> key = credentials->find_name_key(name)) return key;
+  if (std::optional<NameKeys> keys = credentials->find_name_keys(name)) return keys;
   if (state.is_renewing) return make_error(ErrorCode::kUnavailable, "the token has not arrived yet");
   return make_error(ErrorCode::kNotEntitled, "{} is restricted: {}", name,
                     state.token ? "the token is valid only for " + state.token->name_prefix
@@ -43,14 +43,15 @@ MirrorSet::MirrorSet(ClientConnection& connection, const FetchOptions& options, 
       consumer_(&connection.get_consumer()),
       resolver_(&connection.get_resolver()),
       listener_(&listener),
+      credentials_(options.credentials),
       query_{options.name.substr(0, options.name.find('@')), options.trust_store,
-             std::bind_front(get_name_key, options.trust_store, options.credentials)},
+             std::bind_front(get_name_keys, options.trust_store, options.credentials)},
       router_progress_time_(consumer_->get_last_progress_time()) {}
 
 void MirrorSet::add_new_mirrors() {
   for (; known_path_count_ < paths_->get_path_count(); ++known_path_count_) {
     if (paths_->get_options(known_path_count_).mirror)
-      mirrors_.emplace_back(*paths_, known_path_count_, *consumer_, *listener_);
+      mirrors_.emplace_back(*paths_, known_path_count_, *consumer_, *listener_, query_);
   }
 }
 
@@ -63,9 +64,10 @@ TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
     return kNoDeadline;
   }
   update_router_state(now, demand);
+  renew_refused_token(now);
   for (MirrorPath& mirror : mirrors_) {
     const bool is_usable = mirror.update_state(now);
-    if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now, query_);
+    if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now);
     if (is_usable && (replaces_routers_ || is_wait_too_long(now, mirror))) {
       start_requests(now, mirror, demand.remaining_count);
       take_slow_requests(now, mirror, demand.remaining_count);
@@ -91,6 +93,19 @@ void MirrorSet::update_router_state(TimePoint now, const MirrorDemand& demand) {
   const bool is_stalled =
       now >= stall_start_time_ + timeout || (replaces_routers_ && stall_start_time_ < now);
   replaces_routers_ = is_stalled || !paths_->has_router_path();
+}
+
+void MirrorSet::renew_refused_token(TimePoint now) {
+  if (!credentials_) return;
+  if (is_awaiting_token_ && !credentials_->get_state().is_renewing) {
+    is_awaiting_token_ = false;
+    next_renewal_time_ = now + kRefusalRenewalInterval;
+    for (MirrorPath& mirror : mirrors_) mirror.retry_refusal();
+  } else if (!is_awaiting_token_ && now >= next_renewal_time_ &&
+             std::ranges::any_of(mirrors_, &MirrorPath::has_refusal)) {
+    is_awaiting_token_ = true;
+    credentials_->request_renewal();
+  }
 }
 
 bool MirrorSet::is_wait_too_long(TimePoint now, const MirrorPath& mirror) const {
@@ -189,7 +204,7 @@ void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
     }
   };
   lookup_request_ = mirrors_[mirror_index].get_source().request_record(
-      {name, query_.trust_store, query_.get_name_key}, handle_answer);
+      {name, query_.trust_store, query_.get_name_keys}, handle_answer);
 }
 
 size_t MirrorSet::find_usable_mirror(size_t first_index) const {
@@ -200,11 +215,9 @@ size_t MirrorSet::find_usable_mirror(size_t first_index) const {
 }
 
 const Error* MirrorSet::find_refusal() const {
-  for (const MirrorPath& mirror : mirrors_) {
-    const std::optional<Error>& error = mirror.get_error();
-    if (replaces_routers_ && error && error->code == ErrorCode::kNotEntitled) return &*error;
-  }
-  return nullptr;
+  if (!replaces_routers_ || is_awaiting_token_) return nullptr;
+  const auto mirror = std::ranges::find_if(mirrors_, &MirrorPath::has_refusal);
+  return mirror != mirrors_.end() ? &*mirror->get_error() : nullptr;
 }
 
 TimePoint MirrorSet::get_progress_time() const {

@@ -50,6 +50,9 @@ class MirrorSet {
   void update_router_state(TimePoint now, const MirrorDemand& demand);
   void update_resolver(TimePoint now);
 
+  /// Without a router, only a mirror's refusal shows that the token has expired.
+  void renew_refused_token(TimePoint now);
+
   /// Returns whether the routers make the fetch wait for longer than the mirror's record permits.
   [[nodiscard]] bool is_wait_too_long(TimePoint now, const MirrorPath& mirror) const;
   void start_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count);
@@ -66,6 +69,7 @@ class MirrorSet {
   Consumer* consumer_;
   Resolver* resolver_;
   MirrorListener* listener_;
+  std::shared_ptr<Credentials> credentials_;
   MirrorRecordQuery query_;
   std::deque<MirrorPath> mirrors_;
   size_t known_path_count_ = 0;
@@ -77,6 +81,8 @@ class MirrorSet {
   TimePoint stall_start_time_;
   bool replaces_routers_ = false;
   bool is_waiting_for_turn_ = false;
+  bool is_awaiting_token_ = false;
+  TimePoint next_renewal_time_ = TimePoint::min();
   Duration total_wait_{};         ///< For turns at full ports.
   TimePoint paced_request_time_;  ///< The start of the last request.
   TimePoint pacing_time_;         ///< Under a rate limit, no request starts before it.

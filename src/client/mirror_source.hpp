@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "content/trust_store.hpp"
+#include "entitlement/content_key.hpp"
 
 namespace rankcast {
 
@@ -17,8 +18,8 @@ struct MirrorRecordQuery {
   std::string name;
   std::shared_ptr<const TrustStore> trust_store;
 
-  /// Is thread-safe. Returns the key of a restricted name, or nullopt for a public one.
-  std::function<Result<std::optional<ReleaseKey>>(const std::string&)> get_name_key;
+  /// Is thread-safe. Returns the keys of a restricted name, or nullopt for a public one.
+  std::function<Result<std::optional<NameKeys>>(const std::string&)> get_name_keys;
 };
 
 /// What a publisher of the trusted network has signed for a mirror.
@@ -27,21 +28,22 @@ struct MirrorAnswer {
       records;  ///< That of any channel, and then a manifest. Their own signatures are not checked.
   TimePoint expiry_time;
   std::optional<Duration> max_wait;
-  std::optional<Digest> content_secret;
+  std::optional<Digest> content_secret;  ///< See MirrorRecord.
 };
 
 struct MirrorRangeQuery {
   std::shared_ptr<const Manifest> content;
   GenerationRange range;
-  std::optional<Digest> content_secret;
+  MirrorRecordQuery version;  ///< Needs the content. If it is restricted, the content is encrypted.
+  std::optional<Digest> content_secret;  ///< Of the last answer.
 };
 
 /// Its destruction cancels the request, after which no handler runs. It must not outlive its source.
 using MirrorRequest = std::unique_ptr<void, std::function<void(void*)>>;
 
 /// The handlers run on the node's thread, and never inside the call that has passed them. An error is
-/// kNotFound for a missing file, kUntrusted for a wrong one, that of MirrorRecordQuery::get_name_key, and
-/// otherwise kUnavailable.
+/// kNotFound for a missing file, kUntrusted for a wrong one, kNotEntitled for an expired token, that of
+/// MirrorRecordQuery::get_name_keys, and otherwise kUnavailable.
 class MirrorSource {
  public:
   using RecordHandler = std::function<void(TimePoint, Result<MirrorAnswer>)>;

@@ -41,11 +41,13 @@ TokenProof Credentials::make_proof(const Token& token, const TokenChallenge& cha
   return proof;
 }
 
-std::optional<ReleaseKey> Credentials::find_name_key(std::string_view name) const {
+std::optional<NameKeys> Credentials::find_name_keys(std::string_view name) const {
   const std::shared_ptr<const Token> token = get_state().token;
   if (!token || !has_name_prefix(name, token->name_prefix)) return std::nullopt;
   const std::optional<ReleaseKey> key = open_sealed_key(token->sealed_content_key, console_key_.bytes);
-  return key ? std::optional(derive_name_key(*key, token->name_prefix, name)) : std::nullopt;
+  if (!key) return std::nullopt;
+  return derive_name_keys(unpack_token_keys(*key, get_day_index(token->expiry_time)), token->name_prefix,
+                          name);
 }
 
 }  // namespace rankcast

@@ -10,6 +10,9 @@
 
 namespace rankcast {
 
+/// Between two renewals of a refused token. It is longer than a refusal takes to end a fetch.
+inline constexpr Duration kRefusalRenewalInterval = 10s;
+
 enum class TokenUse : uint8_t {
   kAtOnce,
   kAfterRefusal,  ///< For a client that cannot tell whether its name is restricted.
@@ -44,8 +47,8 @@ class Credentials {
   [[nodiscard]] const SealingKey& get_public_key() const { return exchange_key_.get_public_key(); }
   [[nodiscard]] TokenProof make_proof(const Token& token, const TokenChallenge& challenge) const;
 
-  /// Returns the key with which a mirror encrypts `name`, if the token covers that name.
-  [[nodiscard]] std::optional<ReleaseKey> find_name_key(std::string_view name) const;
+  /// Returns the keys with which a mirror encrypts `name`, if the token covers that name.
+  [[nodiscard]] std::optional<NameKeys> find_name_keys(std::string_view name) const;
 
  private:
   TokenUse use_;

@@ -2,7 +2,6 @@
 
 #include "base/serialization.hpp"
 #include "content/name.hpp"
-#include "entitlement/content_key.hpp"
 
 namespace rankcast {
 namespace {
@@ -133,14 +132,16 @@ Result<SealingKey> parse_console_public_key(std::string_view text) {
 }
 
 IssuerKey::IssuerKey(const PrivateKey& private_key, TokenSigning signing)
-    : signer_(private_key), root_key_{compute_hmac(private_key.bytes, as_byte_span("rankcast content key"))} {
+    : signer_(private_key), root_keys_(derive_root_keys(private_key).front()) {
   if (signing == TokenSigning::kDelegated)
     delegate_signature_ = signer_.sign_message(encode_delegation(delegate_.emplace().get_public_key()));
 }
 
 Result<Token> IssuerKey::issue_token(const std::string& name_prefix, const SealingKey& console_key,
                                      uint64_t expiry_time) const {
-  const std::optional<SealedKey> sealed_key = seal_release_key(derive_name_key(name_prefix), console_key);
+  const std::optional<SealedKey> sealed_key = seal_release_key(
+      pack_token_keys(derive_name_keys(root_keys_, "/", name_prefix), get_day_index(expiry_time)),
+      console_key);
   if (!sealed_key)
     return make_error(ErrorCode::kInvalidArgument, "the console's public key is not a valid X25519 key");
   Token token{name_prefix, expiry_time, console_key, *sealed_key, signer_.get_public_key()};
@@ -166,10 +167,6 @@ Result<std::string> IssuerKey::issue_token_text(std::string_view name_prefix,
   const Result<SealingKey> console_key = parse_console_public_key(console_public_key);
   RANKCAST_RETURN_IF_ERROR(console_key);
   return issue_token(*prefix, *console_key, unix_time + (lifetime / 1us)).map(format_token_text);
-}
-
-ReleaseKey IssuerKey::derive_name_key(std::string_view name) const {
-  return rankcast::derive_name_key(root_key_, "/", name);
 }
 
 }  // namespace rankcast

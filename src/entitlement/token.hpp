@@ -7,6 +7,7 @@
 
 #include "base/time.hpp"
 #include "content/sealed_key.hpp"
+#include "entitlement/content_key.hpp"
 #include "entitlement/rsa_key.hpp"
 
 namespace rankcast {
@@ -21,7 +22,7 @@ struct Token {
   std::string name_prefix;
   uint64_t expiry_time = 0;  ///< Microseconds since the Unix epoch.
   SealingKey console_key;
-  SealedKey sealed_content_key{};  ///< The key of `name_prefix`; see derive_name_key().
+  SealedKey sealed_content_key{};  ///< A result of pack_token_keys() for `name_prefix`.
   PublicKey issuer_key;
   Signature signature{};  ///< Of `delegated_key`, or of the fields above if that is empty.
   Bytes delegated_key;    ///< An RSA key, which has signed those fields instead.
@@ -74,11 +75,9 @@ class IssuerKey {
                                                      std::string_view console_public_key, uint64_t unix_time,
                                                      Duration lifetime) const;
 
-  [[nodiscard]] ReleaseKey derive_name_key(std::string_view name) const;
-
  private:
   Signer signer_;
-  ReleaseKey root_key_;
+  NameKeys root_keys_;
   std::optional<RsaSigner> delegate_;
   Signature delegate_signature_{};
 };

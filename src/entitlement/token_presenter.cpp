@@ -9,8 +9,6 @@ namespace {
 /// Bounds the calls of a login service that fails, or that returns the same token.
 constexpr Duration kMinRenewalInterval = 500ms;
 
-/// Longer than a refusal takes to end a fetch.
-constexpr Duration kRefusalRenewalInterval = 10s;
 constexpr Duration kOverloadRetryDelay = 1s;
 
 std::string describe_status(TokenStatus status, const Token& token) {

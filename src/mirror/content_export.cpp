@@ -19,11 +19,8 @@ using ObjectGenerations = std::map<GenerationIndex, std::shared_ptr<const Genera
 
 Bytes encode_object(const MirrorContentFiles& files, const ObjectGenerations& generations) {
   Bytes bytes(files.get_end_offset(files.get_object_range(generations.begin()->first).end - 1));
-  for (const auto& [index, generation] : generations) {
-    const Bytes frame = files.get_key() ? encrypt_frame(*files.get_key(), generation->get_bytes()) : Bytes();
-    std::ranges::copy(files.get_key() ? ByteSpan(frame) : generation->get_bytes(),
-                      &bytes[files.get_start_offset(index)]);
-  }
+  for (const auto& [index, generation] : generations)
+    files.store_generation(index, generation->get_bytes(), bytes);
   return bytes;
 }
 
@@ -244,7 +241,7 @@ std::optional<Bytes> ContentExport::read_verified_object(GenerationRange object)
   for (const GenerationIndex index : indexes) {
     generation.assign(bytes.data() + files_.get_start_offset(index),
                       bytes.data() + files_.get_end_offset(index));
-    if (files_.get_key()) generation = decrypt_frame(*files_.get_key(), generation).value_or(Bytes());
+    if (!files_.decrypt_generation(index, generation)) return std::nullopt;
     const size_t slot_index = location.value_or(HashLocation{}).slot_index + (index - object.begin);
     if (std::ranges::equal(compute_sha256(generation),
                            ByteSpan(*page).subspan(slot_index * kDigestBytes, kDigestBytes)))

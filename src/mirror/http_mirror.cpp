@@ -1,6 +1,7 @@
 #include "mirror/http_mirror.hpp"
 
 #include <deque>
+#include <map>
 
 #include "coding/generation.hpp"
 #include "mirror/mirror_format.hpp"
@@ -38,6 +39,67 @@ class PageCache {
 
   std::mutex mutex_;
   std::deque<Entry> pages_;
+};
+
+/// `description` names the file in the error for a missing one. It blocks.
+Result<Bytes> download_file(HttpConnection& connection, const std::string& path, size_t max_size_bytes,
+                            std::string_view description, const std::atomic<bool>& is_cancelled) {
+  Bytes bytes;
+  const auto append_bytes = [&](ByteSpan part) {
+    bytes.insert(bytes.end(), part.begin(), part.end());
+    return Result<>();
+  };
+  const Result<> result =
+      connection.run_request({path, 0, max_size_bytes, /*is_range=*/false, append_bytes}, is_cancelled);
+  if (!result && result.error().code == ErrorCode::kNotFound)
+    return make_error(ErrorCode::kNotFound, "the mirror has no {} ({})", description, result.error().message);
+  RANKCAST_RETURN_IF_ERROR(result);
+  return bytes;
+}
+
+/// The keys of restricted contents, for all connections.
+class KeyCache {
+ public:
+  using KeyPointer = std::shared_ptr<const GenerationKeys>;
+
+  /// Returns nullptr for a public content. It blocks.
+  Result<KeyPointer> load_keys(const MirrorRangeQuery& query, HttpConnection& connection,
+                               const std::atomic<bool>& is_cancelled) {
+    const Manifest& content = *query.content;
+    const Restriction* restriction = query.version.trust_store->find_restriction(query.version.name);
+    if (restriction == nullptr) return nullptr;
+    if (query.content_secret)
+      return std::make_shared<const GenerationKeys>(
+          GenerationKeys::derive_single_key(content, *query.content_secret));
+    std::unique_lock lock(mutex_);
+    if (const auto entry = keys_.find(content.content_id); entry != keys_.end()) return entry->second;
+    lock.unlock();
+    // The token's own prefix has the keys of all versions that it covers.
+    Result<std::optional<NameKeys>> prefix_keys;
+    for (const std::string& prefix : list_token_prefixes(restriction->name_prefix, query.version.name)) {
+      prefix_keys = query.version.get_name_keys(prefix);
+      if (prefix_keys) break;
+    }
+    RANKCAST_RETURN_IF_ERROR(prefix_keys);
+    const GenerationKeyFile file(content, prefix_keys->value().permanent_key);
+    const std::string description = fmt::format("keys of a content of {}", query.version.name);
+    const Result<Bytes> bytes =
+        download_file(connection, file.get_path(), file.get_max_size(), description, is_cancelled);
+    RANKCAST_RETURN_IF_ERROR(bytes);
+    std::optional<GenerationKeys> keys = file.open_keys(*bytes);
+    if (!keys) return make_error(ErrorCode::kUntrusted, "the mirror's {} are malformed", description);
+    lock.lock();
+    return keys_[content.content_id] = std::make_shared<const GenerationKeys>(std::move(*keys));
+  }
+
+  void remove_keys(const ContentId& content_id) {
+    const std::scoped_lock lock(mutex_);
+    keys_.erase(content_id);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<ContentId, KeyPointer> keys_;
 };
 
 /// Reads verified generations of one content. It blocks.
@@ -80,7 +142,7 @@ struct ContentDownloader {
         stored_bytes.insert(stored_bytes.end(), part.begin(), part.end());
         bytes = bytes.subspan(part.size());
         if (stored_bytes.size() < size_bytes) break;
-        if (files.get_key()) stored_bytes = decrypt_frame(*files.get_key(), stored_bytes).value_or(Bytes());
+        RANKCAST_RETURN_IF_ERROR(files.decrypt_generation(index, stored_bytes));
         if (compute_sha256(stored_bytes) != hash_reader.read_array<kDigestBytes>())
           return make_error(ErrorCode::kUntrusted, "generation {} does not match its signed hash", index);
         handler(Generation::copy_from(stored_bytes));
@@ -117,23 +179,29 @@ class HttpMirror final : public MirrorSource {
   }
 
   [[nodiscard]] GenerationIndex get_range_end(const Manifest& content, GenerationIndex begin) const override {
-    return MirrorContentFiles(content, std::nullopt).get_object_range(begin).end;
+    return MirrorContentFiles(content).get_object_range(begin).end;
   }
 
   MirrorRequest request_range(size_t connection_index, const MirrorRangeQuery& query,
                               GenerationHandler handle_generation, EndHandler handle_end) override {
     const auto result = std::make_shared<Result<>>();
     const auto download_range = [=, this](const CancellationFlag& is_cancelled) {
-      const ContentDownloader downloader{query.content.get(),
-                                         {*query.content, query.content_secret},
-                                         &connections_[connection_index],
-                                         &pages_,
-                                         is_cancelled.get()};
+      HttpConnection& connection = connections_[connection_index];
+      const Result<KeyCache::KeyPointer> keys = keys_.load_keys(query, connection, *is_cancelled);
+      if (!keys) {
+        *result = tl::unexpected(keys.error());
+        return;
+      }
+      const ContentDownloader downloader{query.content.get(), MirrorContentFiles(*query.content, *keys),
+                                         &connection, &pages_, is_cancelled.get()};
       *result = downloader.download_range(query.range, [&](GenerationPointer generation) {
         loop_->post_task([=, generation = std::move(generation)](TimePoint now) {
           if (!*is_cancelled) handle_generation(now, generation);
         });
       });
+      // A later run of `mirror` can have replaced them.
+      if (!*result && result->error().code != ErrorCode::kUnavailable)
+        keys_.remove_keys(query.content->content_id);
     };
     return submit_request(
         connection_index, download_range,
@@ -181,27 +249,20 @@ class HttpMirror final : public MirrorSource {
 
   Result<MirrorRecord> download_record(const MirrorRecordQuery& query, const std::string& name,
                                        const std::atomic<bool>& is_cancelled) {
-    const auto name_key = query.get_name_key(name);
-    RANKCAST_RETURN_IF_ERROR(name_key);
-    const MirrorRecordFile file{name, *name_key};
-    Bytes bytes;
-    const auto append_bytes = [&](ByteSpan part) {
-      bytes.insert(bytes.end(), part.begin(), part.end());
-      return Result<>();
-    };
-    const Result<> result = connections_[kRecordConnectionIndex].run_request(
-        {file.get_path(), 0, kMaxMirrorRecordBytes, /*is_range=*/false, append_bytes}, is_cancelled);
-    if (!result && result.error().code == ErrorCode::kNotFound)
-      return make_error(ErrorCode::kNotFound, "the mirror has no record of {} ({})", name,
-                        result.error().message);
-    RANKCAST_RETURN_IF_ERROR(result);
-    return file.open_record(bytes, *query.trust_store, get_unix_timestamp());
+    const auto name_keys = query.get_name_keys(name);
+    RANKCAST_RETURN_IF_ERROR(name_keys);
+    const MirrorRecordFile file{name, *name_keys};
+    const Result<Bytes> bytes = download_file(connections_[kRecordConnectionIndex], file.get_path(),
+                                              kMaxMirrorRecordBytes, "record of " + name, is_cancelled);
+    RANKCAST_RETURN_IF_ERROR(bytes);
+    return file.open_record(*bytes, *query.trust_store, get_unix_timestamp());
   }
 
   NodeLoop* loop_;
   HttpOptions options_;
   HttpTraffic traffic_;
   PageCache pages_;
+  KeyCache keys_;
   std::vector<HttpConnection> connections_;
   std::optional<ThreadPoolExecutor> executor_;  ///< Its threads end before the other members.
 };

@@ -2,6 +2,7 @@
 
 #include "base/message_fields.hpp"
 #include "base/timestamp.hpp"
+#include "entitlement/token.hpp"
 
 namespace rankcast {
 namespace {
@@ -26,11 +27,53 @@ Bytes encode_signed_message(const MirrorRecord& record) {
   return message;
 }
 
-Digest derive_path_digest(const ReleaseKey& key) {
-  return compute_hmac(key.bytes, as_byte_span("rankcast mirror path"));
+/// Encrypts `bytes` with a key of their own, and that key for each day from `first_day` to `last_day`.
+Bytes encrypt_for_days(const NameKeys& keys, ByteSpan bytes, DayIndex first_day, DayIndex last_day) {
+  const ReleaseKey record_key =
+      make_short_key(compute_hmac(keys.find_day_key(first_day).value().bytes, bytes));
+  Bytes result;
+  ByteWriter writer(result);
+  writer.write_varint(first_day);
+  writer.write_varint(last_day - first_day + 1);
+  for (DayIndex day = first_day; day <= last_day; ++day)
+    writer.write_bytes(
+        encrypt_frame(keys.find_day_key(day).value(), ByteSpan(record_key.bytes).first(kShortKeyBytes)));
+  writer.write_bytes(encrypt_frame(record_key, bytes));
+  return result;
+}
+
+/// Returns no bytes for a malformed input, and no value if `keys` has none of its days.
+std::optional<Bytes> decrypt_for_day(const NameKeys& keys, ByteSpan bytes) {
+  constexpr size_t kKeyFrameBytes = kFrameTagBytes + kShortKeyBytes;
+  ByteReader reader(bytes);
+  const auto first_day = reader.read_varint<DayIndex>();
+  const auto day_count = reader.read_varint<DayIndex>(kMaxMirrorRecordBytes / kKeyFrameBytes);
+  const ByteSpan key_frames = reader.read_bytes(day_count * kKeyFrameBytes);
+  if (!reader.is_valid()) return Bytes();
+  for (DayIndex index = 0; index < day_count; ++index) {
+    const std::optional<ReleaseKey> day_key = keys.find_day_key(first_day + index);
+    if (!day_key) continue;
+    const std::optional<Bytes> record_key =
+        decrypt_frame(*day_key, key_frames.subspan(index * kKeyFrameBytes, kKeyFrameBytes));
+    if (!record_key) return Bytes();
+    return decrypt_frame(make_short_key(*record_key), reader.read_bytes(reader.get_remaining_size()))
+        .value_or(Bytes());
+  }
+  return std::nullopt;
+}
+
+/// The same for a whole file. Its outer frame keeps a mirror from making a token look expired.
+std::optional<Bytes> decrypt_record(const std::optional<NameKeys>& keys, ByteSpan bytes) {
+  if (!keys) return Bytes(bytes.begin(), bytes.end());
+  const Bytes plaintext = decrypt_frame(keys->permanent_key, bytes).value_or(Bytes());
+  return keys->find_day_key ? decrypt_for_day(*keys, plaintext) : plaintext;
 }
 
 }  // namespace
+
+Digest derive_path_digest(const ReleaseKey& key) {
+  return compute_hmac(key.bytes, as_byte_span("rankcast mirror path"));
+}
 
 Bytes encode_mirror_record(const SignedMirrorRecord& signed_record) {
   Bytes bytes;
@@ -53,15 +96,21 @@ std::optional<SignedMirrorRecord> parse_mirror_record(ByteSpan bytes) {
 }
 
 std::string MirrorRecordFile::get_path() const {
-  return fmt::format(
-      "{}/{}", kMirrorRecordDirectory,
-      format_hex(name_key ? derive_path_digest(*name_key) : compute_sha256(as_byte_span(name))));
+  return fmt::format("{}/{}", kMirrorRecordDirectory,
+                     format_hex(name_keys ? derive_path_digest(name_keys->permanent_key)
+                                          : compute_sha256(as_byte_span(name))));
 }
 
-Bytes MirrorRecordFile::seal_record(const MirrorRecord& record, const Identity& identity) const {
-  const Bytes bytes = encode_mirror_record(
+Bytes MirrorRecordFile::seal_record(const MirrorRecord& record, const Identity& identity,
+                                    uint64_t timestamp) const {
+  Bytes bytes = encode_mirror_record(
       {record, {identity.get_certificate_der(), identity.sign_message(encode_signed_message(record))}});
-  return name_key ? encrypt_frame(*name_key, bytes) : bytes;
+  if (!name_keys) return bytes;
+  // One more day covers a login service whose clock is ahead.
+  const DayIndex last_day = get_day_index(record.expiry_time + (kMaxTokenLifetime / 1us)) + 1;
+  if (name_keys->find_day_key)
+    bytes = encrypt_for_days(*name_keys, bytes, get_day_index(timestamp), last_day);
+  return encrypt_frame(name_keys->permanent_key, bytes);
 }
 
 Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, const TrustStore& trust_store,
@@ -71,8 +120,11 @@ Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, const TrustSt
 
 Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, std::span<const PublicKey> root_keys,
                                                    uint64_t timestamp) const {
-  const std::optional<SignedMirrorRecord> parsed =
-      parse_mirror_record(name_key ? ByteSpan(decrypt_frame(*name_key, bytes).value_or(Bytes())) : bytes);
+  const std::optional<Bytes> plaintext = decrypt_record(name_keys, bytes);
+  if (!plaintext)
+    return make_error(ErrorCode::kNotEntitled,
+                      "{} is restricted: the token has expired before the mirror's record was written", name);
+  const std::optional<SignedMirrorRecord> parsed = parse_mirror_record(*plaintext);
   if (!parsed || parsed->record.name_record.get_name() != name)
     return make_error(ErrorCode::kUntrusted, "the mirror's record of {} is malformed", name);
   if (root_keys.empty())
@@ -93,16 +145,17 @@ Result<MirrorRecord> MirrorRecordFile::open_record(ByteSpan bytes, std::span<con
   return parsed->record;
 }
 
-MirrorContentFiles::MirrorContentFiles(const Manifest& content, const std::optional<Digest>& content_secret)
-    : layout_(content.size_bytes) {
-  if (content_secret) {
-    // The content ID would not do, because errors and logs show it.
-    const Digest inner_key = compute_hmac(*content_secret, content.tree_root);
-    key_ = {compute_hmac(inner_key, content.content_hash)};
-  }
-  directory_ = fmt::format("{}/{}", kMirrorContentDirectory,
-                           key_ ? format_hex(derive_path_digest(*key_)) : to_string(content.content_id));
+MirrorContentFiles::MirrorContentFiles(const Manifest& content, std::shared_ptr<const GenerationKeys> keys)
+    : layout_(content.size_bytes),
+      keys_(std::move(keys)),
+      directory_(fmt::format("{}/{}", kMirrorContentDirectory,
+                             keys_ ? format_hex(keys_->get_directory_id()) : to_string(content.content_id))) {
 }
+
+MirrorContentFiles::MirrorContentFiles(const Manifest& content, const std::optional<Digest>& content_secret)
+    : MirrorContentFiles(content, content_secret ? std::make_shared<const GenerationKeys>(
+                                                       GenerationKeys::derive_keys(content, *content_secret))
+                                                 : nullptr) {}
 
 std::string MirrorContentFiles::get_object_path(GenerationIndex index) const {
   return fmt::format("{}/{}", directory_, get_object_range(index).begin);
@@ -120,6 +173,19 @@ size_t MirrorContentFiles::get_start_offset(GenerationIndex index) const {
 
 size_t MirrorContentFiles::get_end_offset(GenerationIndex index) const {
   return get_start_offset(index) + layout_.get_generation_size(index) + get_tag_size();
+}
+
+void MirrorContentFiles::store_generation(GenerationIndex index, ByteSpan bytes, Bytes& object) const {
+  const Bytes frame = keys_ ? encrypt_frame(keys_->find_key(index).value(), bytes) : Bytes();
+  std::ranges::copy(keys_ ? ByteSpan(frame) : bytes, &object[get_start_offset(index)]);
+}
+
+Result<> MirrorContentFiles::decrypt_generation(GenerationIndex index, Bytes& stored_bytes) const {
+  if (!keys_) return {};
+  const std::optional<ReleaseKey> key = keys_->find_key(index);
+  if (!key) return make_error(ErrorCode::kNotFound, "the token has no key of generation {}", index);
+  stored_bytes = decrypt_frame(*key, stored_bytes).value_or(Bytes());
+  return {};
 }
 
 }  // namespace rankcast

@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "entitlement/token.hpp"
 #include "runtime/platform.hpp"
 #include "studio_operations/version_graph.hpp"
 
@@ -45,12 +44,8 @@ class VersionSelector {
     version = {.reference = get_reference(manifest),
                .issuer_key = find_issuer_key(manifest.name),
                .contents = {manifest}};
-    if (version.issuer_key != nullptr) {
-      // The versions of one restriction share it, so that a base is stored once.
-      const std::string& prefix = options_->trust_store->find_restriction(manifest.name)->name_prefix;
-      version.content_secret = compute_hmac(IssuerKey(*version.issuer_key).derive_name_key(prefix).bytes,
-                                            as_byte_span("rankcast mirror content"));
-    }
+    // The versions of one restriction share it, so that a base is stored once.
+    if (version.issuer_key != nullptr) version.content_secret = derive_content_secret(*version.issuer_key);
     add_name(version, publication);
   }
 
@@ -73,10 +68,10 @@ class VersionSelector {
       return;
     // Only a delta that the mirror has already is known to lead from a version that was released.
     if (!manifest.is_alias() && !source_timestamps_.contains(manifest.timestamp)) {
-      const std::string path = locate_record(manifest.name).get_path();
+      const std::string path = locate_records(manifest.name).back().get_path();
       if (!get_platform().get_file_system().get_status(options_->directory / path).value_or(std::nullopt)) {
         if (withdrawn_timestamps_.contains(manifest.timestamp)) return;
-        selection_.unmatched_records.emplace(path, publication.record.sequence_number);
+        add_unmatched_record(publication.record);
       }
     }
     version->contents.push_back(manifest);
@@ -89,8 +84,7 @@ class VersionSelector {
     if (MirroredVersion* version = find_version(get_reference(publication.manifest))) {
       add_name(*version, publication);
     } else {
-      selection_.unmatched_records.emplace(locate_record(publication.channel->name).get_path(),
-                                           publication.record.sequence_number);
+      add_unmatched_record(publication.record);
     }
   }
 
@@ -136,13 +130,22 @@ class VersionSelector {
                 size_t content_index = 0) const {
     const NameRecord& record = publication.record;
     if (version.contents.front().is_embargoed()) return;
-    version.names.push_back({locate_record(record.get_name()), record, content_index});
+    version.names.push_back({locate_records(record.get_name()), record, content_index});
   }
 
-  [[nodiscard]] MirrorRecordFile locate_record(const std::string& name) const {
-    MirrorRecordFile file{name};
-    if (const PrivateKey* key = find_issuer_key(name)) file.name_key = IssuerKey(*key).derive_name_key(name);
-    return file;
+  void add_unmatched_record(const NameRecord& record) {
+    for (const MirrorRecordFile& file : locate_records(record.get_name()))
+      selection_.unmatched_records.emplace(file.get_path(), record.sequence_number);
+  }
+
+  /// Release 0.5.0 has written only the last file.
+  [[nodiscard]] std::vector<MirrorRecordFile> locate_records(const std::string& name) const {
+    const PrivateKey* issuer_key = find_issuer_key(name);
+    if (issuer_key == nullptr) return {MirrorRecordFile{name}};
+    std::vector<MirrorRecordFile> files;
+    for (const NameKeys& root_keys : derive_root_keys(*issuer_key))
+      files.push_back({name, derive_name_keys(root_keys, "/", name)});
+    return files;
   }
 
   const MirrorSyncOptions* options_;

@@ -10,7 +10,7 @@
 namespace rankcast {
 
 struct MirroredName {
-  MirrorRecordFile file;
+  std::vector<MirrorRecordFile> files;  ///< A restricted name has one for each kind of token.
   NameRecord record;
   size_t content_index = 0;  ///< In MirroredVersion::contents.
 };

@@ -6,6 +6,7 @@
 
 #include "base/whole_files.hpp"
 #include "mirror/content_export.hpp"
+#include "mirror/key_export.hpp"
 #include "runtime/platform.hpp"
 #include "studio_operations/mirror_planner.hpp"
 #include "studio_operations/output_fetcher.hpp"
@@ -89,6 +90,7 @@ class MirrorSync {
       // copy_content() repeats a failed preparation, and reports its error.
       for (auto& [directory, content] : contents_)
         std::ignore = content.prepare_directory(handle_removal_error_);
+      check_result(keys_.write_files(*file_system_, options_->directory));
       // A long copy must delay neither a rollback nor the renewal of the other records.
       write_all_records();
       verify_objects();
@@ -127,11 +129,16 @@ class MirrorSync {
 
   void plan_contents() {
     contents_.clear();
+    keys_ = {};
     for (const MirroredVersion& version : plan_.versions) {
       for (const Manifest& manifest : version.contents) {
         contents_.try_emplace(MirrorContentFiles(manifest, version.content_secret).get_directory(),
                               *file_system_, options_->directory, manifest, version.content_secret);
         get_content(version, manifest).add_published_generations(manifest.get_generations());
+        if (version.issuer_key == nullptr) continue;
+        const std::string& name = version.reference.name;
+        keys_.add_content(manifest, name, options_->trust_store->find_restriction(name)->name_prefix,
+                          *version.issuer_key);
       }
     }
     result_.content_count = contents_.size();
@@ -142,8 +149,11 @@ class MirrorSync {
     std::set<std::string> record_names;
     for (const std::string& path : plan_.undecided_record_paths) record_names.insert(get_file_name(path));
     for (const MirroredVersion& version : plan_.versions) {
-      for (const MirroredName& name : version.names) record_names.insert(get_file_name(name.file.get_path()));
+      for (const MirroredName& name : version.names) {
+        for (const MirrorRecordFile& file : name.files) record_names.insert(get_file_name(file.get_path()));
+      }
     }
+    for (const std::string& path : keys_.list_paths()) record_names.insert(get_file_name(path));
     std::set<std::string> content_names;
     for (const auto& [directory, content] : contents_) content_names.insert(get_file_name(directory));
     result_.removed_record_count += remove_other_entries(
@@ -300,39 +310,38 @@ class MirrorSync {
   void write_records(const MirroredVersion& version) {
     if (!is_version_installable(version)) return;
     for (const MirroredName& name : version.names) {
-      if (expiry_times_.contains(name.file.name) ||
+      if (expiry_times_.contains(name.record.get_name()) ||
           !list_missing_objects(version, version.contents[name.content_index]).empty())
         continue;
-      check_result(write_record(version, name));
+      for (const MirrorRecordFile& file : name.files) check_result(write_record(file, name.record));
     }
   }
 
-  Result<> write_record(const MirroredVersion& version, const MirroredName& name) {
+  Result<> write_record(const MirrorRecordFile& file, const NameRecord& name_record) {
     const PublicKey& root_key = context_->identity->get_root_key();
-    if (std::ranges::count(options_->trust_store->list_root_keys(name.file.name), root_key) == 0)
-      return make_missing_root_key_error(name.file.name);
+    if (std::ranges::count(options_->trust_store->list_root_keys(file.name), root_key) == 0)
+      return make_missing_root_key_error(file.name);
     const uint64_t lifetime_us = options_->record_lifetime / 1us;
     const uint64_t expiry_time = plan_.listing_time + lifetime_us;
-    const std::filesystem::path path = options_->directory / name.file.get_path();
+    const std::filesystem::path path = options_->directory / file.get_path();
     const Result<MirrorRecord> stored =
         read_whole_file(*file_system_, path).and_then([&](const Bytes& bytes) {
-          return name.file.open_record(bytes, {&root_key, 1},
-                                       expiry_time - (lifetime_us / kRenewalsPerLifetime));
+          return file.open_record(bytes, {&root_key, 1}, expiry_time - (lifetime_us / kRenewalsPerLifetime));
         });
-    MirrorRecord record{.name_record = name.record,
-                        .expiry_time = std::min(stored ? stored->expiry_time : UINT64_MAX, expiry_time),
-                        .content_secret = version.content_secret};
+    MirrorRecord record{.name_record = name_record,
+                        .expiry_time = std::min(stored ? stored->expiry_time : UINT64_MAX, expiry_time)};
     if (options_->max_wait)
       record.max_wait = std::chrono::floor<std::chrono::milliseconds>(*options_->max_wait);
     if (stored != record) {
       record.expiry_time = expiry_time;
-      const Bytes bytes = name.file.seal_record(record, *context_->identity);
-      RANKCAST_RETURN_IF_ERROR(name.file.open_record(bytes, {&root_key, 1}, plan_.listing_time));
+      const Bytes bytes = file.seal_record(record, *context_->identity, plan_.listing_time);
+      RANKCAST_RETURN_IF_ERROR(file.open_record(bytes, {&root_key, 1}, plan_.listing_time));
       wait_for_later_second(*file_system_, path);
       RANKCAST_RETURN_IF_ERROR(replace_whole_file(*file_system_, path, bytes));
       ++result_.written_record_count;
     }
-    expiry_times_[name.file.name] = record.expiry_time;
+    uint64_t& earliest_time = expiry_times_.try_emplace(file.name, UINT64_MAX).first->second;
+    earliest_time = std::min(earliest_time, record.expiry_time);
     return {};
   }
 
@@ -344,7 +353,8 @@ class MirrorSync {
   MirrorPlan plan_;
   std::optional<MirrorPlan> next_plan_;            ///< Set once the origins have shown a change.
   std::map<std::string, ContentExport> contents_;  ///< By their directories.
-  std::map<std::string, uint64_t> expiry_times_;   ///< Of the current records, by their names.
+  KeyExport keys_;
+  std::map<std::string, uint64_t> expiry_times_;  ///< Of the current records, by their names.
   uint64_t renewal_time_ = 0;
   uint64_t verified_bytes_ = 0;
   uint64_t total_bytes_ = 0;   ///< To copy in this run.

@@ -1,5 +1,6 @@
 // When a fetch uses its mirror. wait_test.cpp has the cases of a full port.
 #include "client/path_set.hpp"
+#include "entitlement/credentials.hpp"
 #include "tests/client/simulated_mirror.hpp"
 
 namespace rankcast {
@@ -11,6 +12,20 @@ class MirrorSetTest : public FetchFixture {
 
   MirrorSetTest() : FetchFixture(kSizeBytes) {}
 
+  /// Each renewal takes 2 s. With `is_login_up`, each one after the first gives a token that the mirror
+  /// accepts.
+  void add_credentials(bool is_login_up) {
+    options.credentials = std::make_shared<Credentials>(ConsoleKey{{1}});
+    options.credentials->set_renewal_handler([this, is_login_up] {
+      network.schedule_action(network.get_time() + 2s, [this, is_login_up] {
+        if (++renewal_count > 1 && is_login_up) mirror.is_token_expired = false;
+        options.credentials->finish_renewal(
+            IssuerKey({}).issue_token("/", options.credentials->get_public_key(), 1));
+      });
+    });
+  }
+
+  size_t renewal_count = 0;
   Server& server = add_path(50, 100ms, 0.05);
   SimulatedMirror& mirror = SimulatedMirror::add_path(*this);
 };
@@ -68,6 +83,26 @@ TEST_F(MirrorSetTest, DoesNotCommitAfterItsRecordHasExpired) {
   mirror.expiry_time = network.get_time() + 10s;
   start_fetch();
   EXPECT_THAT(wait_for_error().message, testing::HasSubstr("have not confirmed that the record is current"));
+}
+
+TEST_F(MirrorSetTest, RenewsATokenThatExpiresDuringTheFetch) {
+  network.block_link(server.link);
+  add_credentials(/*is_login_up=*/true);
+  mirror.rate_bps = 8e6;
+  start_fetch();
+  network.run_for(10s);
+  mirror.is_token_expired = true;
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(renewal_count, 2);
+}
+
+TEST_F(MirrorSetTest, FailsAfterOneRenewalOfAnExpiredToken) {
+  network.block_link(server.link);
+  add_credentials(/*is_login_up=*/false);
+  mirror.is_token_expired = true;
+  start_fetch();
+  EXPECT_EQ(wait_for_error().code, ErrorCode::kNotEntitled);
+  EXPECT_LE(renewal_count, 2);
 }
 
 TEST_F(MirrorSetTest, FollowsTheRateLimitAndAPause) {

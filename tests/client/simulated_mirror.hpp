@@ -24,6 +24,8 @@ class SimulatedMirror final : public MirrorSource {
     schedule_handler(lifetime, kRoundTrip, [this, handler](TimePoint now) {
       if (now >= expiry_time) {
         handler(now, make_error(ErrorCode::kUnavailable, "no connection"));
+      } else if (is_token_expired) {
+        handler(now, make_error(ErrorCode::kNotEntitled, "the token has expired"));
       } else {
         handler(now, MirrorAnswer{{fixture_->make_record()}, expiry_time, max_wait});
       }
@@ -56,6 +58,7 @@ class SimulatedMirror final : public MirrorSource {
 
   TimePoint expiry_time = testbed::kNetworkStartTime + 1h;  ///< Later requests for the record fail.
   std::optional<Duration> max_wait;
+  bool is_token_expired = false;
   double rate_bps = 40e6;  ///< Of all connections together.
 
  private:

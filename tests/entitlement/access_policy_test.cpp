@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "entitlement/credentials.hpp"
 #include "testbed/import/in_memory_manifest.hpp"
 
@@ -130,10 +132,18 @@ TEST(CredentialsTest, TokenGivesItsConsoleTheKeysBelowItsPrefix) {
   Credentials credentials(ConsoleKey{{7}});
   const Token token = issuer_key.issue_token("/paid/game", credentials.get_public_key(), 1).value();
   credentials.finish_renewal(token);
-  for (const char* name : {"/paid/game", "/paid/game/1", "/paid/game/1/.rankcast/a"})
-    EXPECT_EQ(credentials.find_name_key(name), issuer_key.derive_name_key(name));
-  EXPECT_NE(issuer_key.derive_name_key("/paid/game/1"), issuer_key.derive_name_key("/paid/game/2"));
-  EXPECT_FALSE(credentials.find_name_key("/paid/game2"));
+  std::set<Digest> distinct_keys;
+  for (const char* name : {"/paid/game", "/paid/game/1", "/paid/game/2", "/paid/game/1/.rankcast/a"}) {
+    const NameKeys expected_keys = derive_name_keys(derive_root_keys(kPaidIssuer).front(), "/", name);
+    const NameKeys keys = credentials.find_name_keys(name).value();
+    EXPECT_EQ(keys.permanent_key, expected_keys.permanent_key);
+    EXPECT_EQ(keys.find_day_key(0), expected_keys.find_day_key(0));
+    EXPECT_FALSE(keys.find_day_key(1));
+    distinct_keys.insert({keys.permanent_key.bytes, keys.find_day_key(0).value().bytes,
+                          expected_keys.find_day_key(1).value().bytes});
+  }
+  EXPECT_EQ(distinct_keys.size(), 12U);
+  EXPECT_FALSE(credentials.find_name_keys("/paid/game2"));
   EXPECT_FALSE(open_sealed_key(token.sealed_content_key, {8}));
   EXPECT_FALSE(issuer_key.issue_token("/paid", SealingKey{}, 1));
 }

@@ -311,6 +311,18 @@ TEST_F(ResolverTest, RefusalOutlastsTheSessionThatHasBroughtIt) {
   EXPECT_EQ(result.error().code, ErrorCode::kUntrusted);
 }
 
+TEST_F(ResolverTest, RedactedRecordOutranksAnOlderOneOfAnotherPath) {
+  publish_content(make_publication("/game/patch", "other", 2, PrivateKey{{9}}));
+  run_for(1s);
+  mock.reply = {.rows = {{.record = *publication}}};
+  open_path(mock_host, 100ms);
+  open_path(edge);
+  std::ignore = resolve_name("/game/patch");
+  EXPECT_FALSE(wait_until_confirmed());
+  ASSERT_TRUE(run_until([&] { return !*last_result; }, 30s));
+  EXPECT_EQ(last_result->error().code, ErrorCode::kUntrusted);
+}
+
 TEST_F(ResolverTest, RefusedManifestDoesNotDefeatACleanPathThatIsPaused) {
   open_path(mock_host, 2ms);
   open_path(edge);
