@@ -60,7 +60,10 @@ void FetchNode::update_max_input_delay(TimePoint now) {
   }
 }
 
-void FetchNode::handle_suspension(TimePoint now) { job_->handle_suspension(now); }
+void FetchNode::handle_suspension(TimePoint now) {
+  connection_->get_presenter().permit_renewal();
+  job_->handle_suspension(now);
+}
 
 DownloadedBytes FetchNode::count_useful_bytes() const {
   const ConsumerCounters& counters = get_counters();
@@ -139,7 +142,10 @@ void FetchNode::charge_budget(PathIndex index, uint64_t size_bytes) {
 
 void FetchNode::pause_fetch() { connection_->get_paths().pause_paths(); }
 
-void FetchNode::resume_fetch() { connection_->get_paths().resume_paths(); }
+void FetchNode::resume_fetch() {
+  if (connection_->get_paths().is_paused()) connection_->get_presenter().permit_renewal();
+  connection_->get_paths().resume_paths();
+}
 
 void FetchNode::cancel_fetch() { job_->cancel_fetch(); }
 

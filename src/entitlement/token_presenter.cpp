@@ -104,7 +104,14 @@ void TokenPresenter::handle_result(TimePoint now, Session& session, const TokenR
     session.retry_time = now + kOverloadRetryDelay;
     return;
   }
+  // A session keeps its last accepted token beside a refused one, and reports the expiry of that.
+  if (session.status && session.status != TokenStatus::kAccepted) {
+    session = {.token = session.token, .retry_time = now};
+    return;
+  }
   const bool was_accepted = std::exchange(session.status, result.status) == TokenStatus::kAccepted;
+  // A reload of the server can add the issuer.
+  if (result.status == TokenStatus::kUnknownIssuer) session.retry_time = now + kRefusalRenewalInterval;
   if (result.status == TokenStatus::kAccepted) {
     expiry_time_ = std::min(expiry_time_, now + result.remaining_lifetime);
     renewal_time_ =
@@ -124,16 +131,17 @@ std::optional<std::string> TokenPresenter::handle_refusal(TimePoint now, FaceId 
   is_token_needed_ = true;
   // Only poll() reads the credentials, and several refusals can precede it.
   if (revision_ == 0 || state_.is_renewing) return std::nullopt;
-  if (!state_.token) return fmt::format("no token is available: {}", state_.error_message);
   if (std::optional<std::string> cause = find_prefix_mismatch(name)) return cause;
   const auto session = sessions_.find(face_id);
-  if (session == sessions_.end() || session->second.token != state_.token || !session->second.status)
+  if (state_.token &&
+      (session == sessions_.end() || session->second.token != state_.token || !session->second.status))
     return std::nullopt;
-  // After a rotation of the keys, the login service has a token of the next issuer.
+  // By now, the login service can work again, or have a token of the next issuer.
   if (now >= next_refusal_renewal_time_) {
     renew_refused_token(now);
     return std::nullopt;
   }
+  if (!state_.token) return fmt::format("no token is available: {}", state_.error_message);
   std::string description = describe_status(*session->second.status, *state_.token);
   if (!state_.error_message.empty()) description += ", and its renewal has failed: " + state_.error_message;
   return description;

@@ -20,6 +20,9 @@ class TokenPresenter final : private FaceListener {
   /// Call it before the directory requests are sent. Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Call it after a pause, in which the token of the last renewal can have expired without being presented.
+  void permit_renewal() { next_refusal_renewal_time_ = TimePoint::min(); }
+
   [[nodiscard]] bool has_credentials() const { return credentials_ != nullptr; }
 
   /// Returns why the server refuses `name`, or no value while a new token or a proof can change that.

@@ -272,6 +272,50 @@ TEST_F(RenewalTest, WatcherContinuesWithATokenOfTheNextIssuer) {
   EXPECT_EQ(renewal_count, 2U);
 }
 
+TEST_F(RenewalTest, RefusalRepeatsAFailedFirstRequestForAToken) {
+  is_login_down = true;
+  client.presenter.set_credentials(credentials);
+  run_for(1s);
+  is_login_down = false;
+  client.resolver.resolve_name({"/paid/game"},
+                               [this](TimePoint, const auto& result) { version = result ? 1 : 0; });
+  EXPECT_TRUE(wait_for_version(1, 1s));
+}
+
+TEST_F(RenewalTest, TokenThatExpiresDuringAPauseIsRenewedAgain) {
+  lifetime = -1s;
+  watch_name();
+  ASSERT_TRUE(run_until([&] { return renewal_count == 2; }, 1s));
+  client.presenter.permit_renewal();
+  lifetime = 60s;
+  EXPECT_TRUE(wait_for_version(1, 1s));
+}
+
+TEST_F(RenewalTest, RefusedTokenIsPresentedAgainAtTheExpiryOfThePreviousOne) {
+  lifetime = 8s;
+  watch_name();
+  issuer_key = kNextIssuer;
+  lifetime = 1h;
+  run_for(6s);
+  is_login_down = true;
+  TrustStore trust_store = make_restricted_store();
+  trust_store.add_restriction(*make_restricted_store(kNextIssuer).find_restriction("/paid"));
+  router.agent.set_trust_store(trust_store);
+  run_for(3s);
+  publish_version(2);
+  EXPECT_TRUE(wait_for_version(2, 1s));
+  EXPECT_FALSE(error);
+}
+
+TEST_F(RenewalTest, RefusedTokenIsPresentedAgainAfterAReload) {
+  issuer_key = kNextIssuer;
+  client.presenter.set_credentials(credentials);
+  run_for(1s);
+  router.agent.set_trust_store(make_restricted_store(kNextIssuer));
+  run_for(kRefusalRenewalInterval);
+  EXPECT_EQ(router.get_metric("rankcast_accepted_tokens_total"), 1);
+}
+
 TEST_F(RenewalTest, WatcherFromBeforeTheRestrictionGetsNoLaterRecord) {
   TrustStore public_store;
   public_store.add_key(derive_public_key(kPaidPublisher), "/");
