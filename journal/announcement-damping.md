@@ -29,7 +29,13 @@ The test showed four more ways to a wrong log:
 - A withdrawal was forgotten after 300 s, and a router that returned later flooded the old announcement again. It now stays until the announcement expires or the log is full, and answers such a copy.
 - An outgoing face keeps its ID across sessions, so a router never sent a restarted parent what it had received from the previous run.
 
+An independent model tester then found three faults of the first version, of which the first two were new:
+
+- After a closed session, the routes no longer showed the neighbor's direction, so a router that changed its `--peer` withdrew its former siblings. The direction is now sampled while the neighbor responds.
+- An announcement that had passed a node of 0.5.0 lacked the ID, also after the upgrade had ended. Any copy now supplies it, and so does a sender whose key is in the validator's certificate.
+- A router that its own child had validated stayed announced when both failed. The loss of a neighbor now also withdraws its own announcement, unless that is newer than its silence.
+
 **Cost.** A crashed router gets referrals for 3.5 s instead of 0.5 s. A router that has flapped more than 8 times can stay unannounced for 30 s after it recovers. A reconnecting child sends its parent the whole log.
-Nodes of 0.5.0 drop the validator's ID, so a failed site is withdrawn only if the nodes between it and the core are upgraded.
+Nodes of 0.5.0 send no validator's ID, so a failed site of self-enrolled routers of that release stays announced.
 
 **Open.** If a router, its validator and all upstream neighbors of that fail within 3 s, and the router does not return, its announcement stays until it expires. Nobody who runs has had a session with it or its validator.

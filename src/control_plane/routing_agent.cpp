@@ -420,9 +420,11 @@ std::vector<NodeId> RoutingAgent::list_remote_origins() const {
   return implementation_->routes_.list_remote_origins();
 }
 
-bool RoutingAgent::is_upstream_face(FaceId face_id) const {
-  const DistanceVector& routes = implementation_->routes_;
-  return routes.get_nearest_distance(face_id) < routes.get_nearest_distance();
+std::optional<bool> RoutingAgent::is_upstream_face(FaceId face_id) const {
+  const Distance neighbor_distance = implementation_->routes_.get_nearest_distance(face_id);
+  const Distance own_distance = implementation_->routes_.get_nearest_distance();
+  if (std::max(neighbor_distance, own_distance) == kInfiniteDistance) return std::nullopt;
+  return neighbor_distance < own_distance;
 }
 
 std::vector<FaceId> RoutingAgent::list_origin_faces() const {

@@ -108,8 +108,9 @@ class RoutingAgent {
   /// Returns a face to each reachable origin that is a neighbor.
   [[nodiscard]] std::vector<FaceId> list_origin_faces() const;
 
-  /// Returns whether the face's neighbor has advertised a shorter distance to an origin than this node has.
-  [[nodiscard]] bool is_upstream_face(FaceId face_id) const;
+  /// Returns whether the face's neighbor has advertised a shorter distance to an origin than this node has,
+  /// or nullopt if either has no route.
+  [[nodiscard]] std::optional<bool> is_upstream_face(FaceId face_id) const;
 
   /// Returns the number of configured peers that have no session, or that are origins without a route.
   [[nodiscard]] size_t count_unconnected_peers() const;

@@ -20,9 +20,10 @@ void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer&
   if (previous != nullptr) {
     const Announcement& known = previous->announcement->get_announcement();
     const Announcement& received = announcement->get_announcement();
-    if ((received.claim == known.claim && received.validator == known.validator) ||
-        (received.claim.sequence_number <= known.claim.sequence_number &&
-         previous->announcement->is_valid())) {
+    const bool is_copy = received.claim == known.claim && received.validator == known.validator;
+    if (is_copy && !previous->validator_id) entries_.at(announcer_id).validator_id = received.validator_id;
+    if (is_copy || (received.claim.sequence_number <= known.claim.sequence_number &&
+                    previous->announcement->is_valid())) {
       // The sender has missed the withdrawal, so that is flooded again.
       if (previous->is_withdrawn()) withdraw_entry(announcer_id, entries_.at(announcer_id));
       return;
@@ -40,7 +41,8 @@ void AnnouncementLog::add_announcement(TimePoint now, const AnnouncementPointer&
   }
   Entry& entry = entries_[announcer_id];
   record_change(announcer_id, entry);
-  entry = {announcement, now + announcement->get_announcement().lifetime, version_, version_, source_face_id};
+  entry = {announcement,   now + announcement->get_announcement().lifetime, version_, version_,
+           source_face_id, announcement->get_announcement().validator_id};
   if (table_ != nullptr) table_->add_router(announcement);
 }
 
@@ -60,9 +62,11 @@ void AnnouncementLog::withdraw_entry(AnnouncerId announcer_id, Entry& entry,
   entry.source_face_id = source_face_id;
 }
 
-void AnnouncementLog::withdraw_validations(NodeId validator_id) {
+void AnnouncementLog::withdraw_node(NodeId node_id, TimePoint silence_time) {
   for (auto& [announcer_id, entry] : entries_) {
-    if (!entry.is_withdrawn() && entry.announcement->get_announcement().validator_id == validator_id)
+    const bool is_own =
+        entry.announcement->get_claim().node_id == node_id && entry.get_arrival_time() <= silence_time;
+    if (!entry.is_withdrawn() && (is_own || entry.validator_id == node_id))
       withdraw_entry(announcer_id, entry);
   }
 }

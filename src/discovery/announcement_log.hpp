@@ -16,7 +16,11 @@ class AnnouncementLog {
     uint64_t announcement_version = 0;
     uint64_t version = 0;  ///< Of the last change. It exceeds `announcement_version` after a withdrawal.
     std::optional<FaceId> source_face_id;  ///< Has delivered the last change.
+    std::optional<NodeId> validator_id;    ///< From any copy. Release 0.5.0 does not relay it.
 
+    [[nodiscard]] TimePoint get_arrival_time() const {
+      return expiry_time - announcement->get_announcement().lifetime;
+    }
     [[nodiscard]] bool is_withdrawn() const { return version > announcement_version; }
   };
 
@@ -29,7 +33,8 @@ class AnnouncementLog {
   /// The entry stays until it expires, so that a neighbor with an old log cannot bring it back.
   void add_withdrawal(const Withdrawal& withdrawal, std::optional<FaceId> source_face_id);
 
-  void withdraw_validations(NodeId validator_id);
+  /// Withdraws the announcements that the node has validated, and its own unless that follows `silence_time`.
+  void withdraw_node(NodeId node_id, TimePoint silence_time);
 
   /// Withdraws the announcements of the address of `claim` by other runs.
   void withdraw_other_runs(const AddressClaim& claim);

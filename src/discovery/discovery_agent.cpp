@@ -11,17 +11,22 @@ constexpr Duration kFloodRetryInterval = 10ms;
 constexpr Duration kAnnouncementCheckInterval = 250ms;
 constexpr Duration kLoadUpdateInterval = 100ms;
 
+/// A certificate contains its key, which is unique unless the node is self-enrolled.
+bool is_validator(const FaceInfo& face, const Announcement& announcement) {
+  const auto& certificate = face.remote_certificate;
+  return certificate && certificate->name != kSelfEnrolledName &&
+         !std::ranges::search(announcement.validator.certificate_der, certificate->public_key.bytes).empty();
+}
+
 }  // namespace
 
-DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router,
-                               std::function<bool(FaceId)> is_upstream_face)
+DiscoveryAgent::DiscoveryAgent(FaceTable& faces, RouterDiscovery* router, UpstreamPredicate is_upstream_face)
     : faces_(&faces),
       router_(router),
-      is_upstream_face_(std::move(is_upstream_face)),
       log_(router != nullptr ? &router->referral_table : nullptr),
       load_log_(log_, router != nullptr ? &router->referral_table : nullptr),
       validator_(faces, log_),
-      neighbor_monitor_(faces) {
+      neighbor_monitor_(faces, std::move(is_upstream_face)) {
   if (router != nullptr && router->options.public_address) announcer_.emplace(faces, log_, *router);
   faces.add_listener(*this);
 }
@@ -36,8 +41,8 @@ TimePoint DiscoveryAgent::poll(TimePoint now, DatagramSink& sink) {
   const RevocationList& revocations = faces_->get_revocations();
   if (std::exchange(trust_revision_, revocations.get_revision()) != revocations.get_revision())
     log_.set_trust(faces_->get_trusted_roots(), revocations.list_revoked_names());
-  const TimePoint loss_time = neighbor_monitor_.poll(
-      now, [&](NodeId node_id, const auto& face_ids) { handle_neighbor_loss(node_id, face_ids); });
+  const TimePoint loss_time =
+      neighbor_monitor_.poll(now, [this](const NeighborLoss& loss) { handle_neighbor_loss(loss); });
   if (announcer_ && now >= announcement_time_) {
     announcement_time_ = now + kAnnouncementCheckInterval;
     announcer_->update_announcement(now, list_responding_neighbors());
@@ -79,11 +84,11 @@ bool DiscoveryAgent::send_changes(TimePoint now, FaceId face_id, SentVersions& s
     sent.announcements = entry->version;
     const bool is_from_neighbor = entry->source_face_id == face_id && entry->version > sent.session_start;
     if (is_from_neighbor || now >= entry->expiry_time) continue;
-    const auto& [claim, validator, lifetime, validator_id] = entry->announcement->get_announcement();
+    const auto& [claim, validator, lifetime, received_validator_id] = entry->announcement->get_announcement();
     if (entry->is_withdrawn()) {
       send_message(face_id, Withdrawal{claim.get_announcer_id(), claim.sequence_number});
     } else {
-      send_message(face_id, Announcement{claim, validator, entry->expiry_time - now, validator_id});
+      send_message(face_id, Announcement{claim, validator, entry->expiry_time - now, entry->validator_id});
     }
   }
   return true;
@@ -105,11 +110,11 @@ void DiscoveryAgent::handle_face_down(TimePoint now, FaceId face_id) {
     validator_.withdraw_confirmation(*node_id);
 }
 
-// A neighbor can fail together with the routers that it has validated. Those that run announce themselves
-// again. The loss of an upstream neighbor is more likely that of this node's own link.
-void DiscoveryAgent::handle_neighbor_loss(NodeId node_id, const std::set<FaceId>& face_ids) {
-  validator_.withdraw_confirmation(node_id);
-  if (std::ranges::none_of(face_ids, is_upstream_face_)) log_.withdraw_validations(node_id);
+// A neighbor can fail together with its validator, and with the routers that it has validated. Those that run
+// announce themselves again. The loss of an upstream neighbor is more likely that of this node's own link.
+void DiscoveryAgent::handle_neighbor_loss(const NeighborLoss& loss) {
+  validator_.withdraw_confirmation(loss.node_id);
+  if (!loss.is_upstream) log_.withdraw_node(loss.node_id, loss.silence_time);
 }
 
 // With its previous root, the neighbor may have dropped announcements that it could not verify.
@@ -138,6 +143,9 @@ void DiscoveryAgent::handle_message(TimePoint now, FaceId face_id, MessageChanne
   }
   if (!sent_versions_.contains(face_id)) return;
   if (auto* announcement = std::get_if<Announcement>(&*message)) {
+    if (const FaceInfo& face = *faces_->find_face(face_id);
+        !announcement->validator_id && is_validator(face, *announcement))
+      announcement->validator_id = face.remote_node_id;
     log_.add_announcement(
         now,
         std::make_shared<const CheckedAnnouncement>(std::move(*announcement), faces_->get_trusted_roots()),

@@ -13,8 +13,7 @@ namespace rankcast {
 class DiscoveryAgent final : private FaceListener {
  public:
   /// Registers itself with `faces`. `router` is nullptr on an origin, which only validates and relays.
-  /// `is_upstream_face` returns whether a neighbor is closer to the origins than this node.
-  DiscoveryAgent(FaceTable& faces, RouterDiscovery* router, std::function<bool(FaceId)> is_upstream_face);
+  DiscoveryAgent(FaceTable& faces, RouterDiscovery* router, UpstreamPredicate is_upstream_face);
 
   /// Returns false, and does nothing, unless `datagram` is an AddressChallenge.
   bool handle_challenge(ByteSpan datagram);
@@ -40,7 +39,7 @@ class DiscoveryAgent final : private FaceListener {
   void handle_certificate_change(FaceId face_id) override;
   void handle_face_liveness(TimePoint now, FaceId face_id, FaceState state) override;
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan bytes) override;
-  void handle_neighbor_loss(NodeId node_id, const std::set<FaceId>& face_ids);
+  void handle_neighbor_loss(const NeighborLoss& loss);
   void handle_busy_report(TimePoint now, FaceId face_id, const BusyReport& report);
   [[nodiscard]] std::vector<FaceId> list_responding_neighbors() const;
   void send_message(FaceId face_id, const DiscoveryMessage& message);
@@ -53,7 +52,6 @@ class DiscoveryAgent final : private FaceListener {
 
   FaceTable* faces_;
   RouterDiscovery* router_;
-  std::function<bool(FaceId)> is_upstream_face_;
   AnnouncementLog log_;
   LoadLog load_log_;
   AddressValidator validator_;

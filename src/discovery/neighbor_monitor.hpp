@@ -14,12 +14,20 @@ inline constexpr Duration kValidatorTimeout = 2s;
 /// It exceeds kValidatorTimeout, so a router that runs replaces its announcement before that is withdrawn.
 inline constexpr Duration kNeighborLossTimeout = 3s;
 
+/// Returns whether the face's neighbor is closer to the origins than this node, or nullopt if that is
+/// unknown.
+using UpstreamPredicate = std::function<std::optional<bool>(FaceId)>;
+
+struct NeighborLoss {
+  NodeId node_id{};
+  bool is_upstream = false;  ///< When it last responded.
+  TimePoint silence_time;
+};
+
 class NeighborMonitor {
  public:
-  /// Gets the neighbor's faces that still have a session.
-  using LossHandler = std::function<void(NodeId, const std::set<FaceId>&)>;
-
-  explicit NeighborMonitor(const FaceTable& faces) : faces_(&faces) {}
+  NeighborMonitor(const FaceTable& faces, UpstreamPredicate is_upstream_face)
+      : faces_(&faces), is_upstream_face_(std::move(is_upstream_face)) {}
 
   void add_face(FaceId face_id);
 
@@ -29,21 +37,25 @@ class NeighborMonitor {
 
   /// Reports each neighbor once that has not responded on any face for kNeighborLossTimeout. Returns the next
   /// deadline.
-  TimePoint poll(TimePoint now, const LossHandler& handle_loss);
+  TimePoint poll(TimePoint now, const std::function<void(const NeighborLoss&)>& handle_loss);
 
  private:
   struct Neighbor {
     std::set<FaceId> face_ids;
     TimePoint loss_time = kNoDeadline;  ///< Set from the start of a silence until it is reported.
     bool is_responding = false;
+    bool is_upstream = false;
   };
 
+  void update_directions(TimePoint now);
   void update_neighbor(TimePoint now, Neighbor& neighbor);
 
   const FaceTable* faces_;
+  UpstreamPredicate is_upstream_face_;
   std::map<NodeId, Neighbor> neighbors_;
   std::map<FaceId, NodeId> node_ids_;
   TimePoint deadline_ = kNoDeadline;
+  TimePoint direction_update_time_ = TimePoint::min();
 };
 
 }  // namespace rankcast

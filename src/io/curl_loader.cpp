@@ -10,10 +10,10 @@ namespace {
 
 constexpr const char* kCurlLibraryName = "libcurl.so.4";
 
-/// Returns whether the application exports another TLS library than OpenSSL 3, or another libcurl. Its
-/// functions would replace some of those that the system's libcurl calls.
+/// Returns whether the application exports another TLS library than OpenSSL 3. Its functions would replace
+/// some of those that the system's libcurl calls.
 bool has_conflicting_symbols() {
-  constexpr std::array kNames{"ERR_get_error", "OPENSSL_cleanse", "SSL_new", "curl_easy_init"};
+  constexpr std::array kNames{"ERR_get_error", "OPENSSL_cleanse", "SSL_new"};
   return std::ranges::any_of(kNames, [](const char* name) {
     return ::dlsym(RTLD_DEFAULT, name) != ::dlvsym(RTLD_DEFAULT, name, "OPENSSL_3.0.0");
   });

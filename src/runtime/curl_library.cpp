@@ -35,12 +35,19 @@ void stop_curl_calls() {
 
 /// The exit handler of libcurl's OpenSSL would run before the destructors of the application's globals, which
 /// can still own a running fetch. It cannot be disabled if the application has used that OpenSSL first.
-void prepare_curl_openssl_for_exit() {
+/// Returns false if its cleanup has begun.
+bool prepare_curl_openssl_for_exit() {
   const Result<void*> initialize_openssl = get_platform().load_curl_function("OPENSSL_init_crypto");
   const Result<void*> add_cleanup_handler = get_platform().load_curl_function("OPENSSL_atexit");
-  if (!initialize_openssl || !add_cleanup_handler) return;
-  reinterpret_cast<decltype(&OPENSSL_init_crypto)>(*initialize_openssl)(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  reinterpret_cast<decltype(&OPENSSL_atexit)>(*add_cleanup_handler)(stop_curl_calls);
+  if (!initialize_openssl || !add_cleanup_handler) return true;
+  const auto is_openssl_usable = [&] {
+    return reinterpret_cast<decltype(&OPENSSL_init_crypto)>(*initialize_openssl)(OPENSSL_INIT_NO_ATEXIT,
+                                                                                 nullptr) == 1;
+  };
+  // A cleanup that begins before the second check may have missed the handler.
+  return is_openssl_usable() &&
+         reinterpret_cast<decltype(&OPENSSL_atexit)>(*add_cleanup_handler)(stop_curl_calls) == 1 &&
+         is_openssl_usable();
 }
 
 Result<CurlLibrary> load_curl_functions() {
@@ -71,11 +78,14 @@ Result<CurlLibrary> load_curl_functions() {
   load_function(curl.url_cleanup, "curl_url_cleanup");
   load_function(curl.free, "curl_free");
   if (!result) return make_error(ErrorCode::kUnavailable, "cannot load libcurl: {}", result.error().message);
-  prepare_curl_openssl_for_exit();
-  // With its own symbol scope, libcurl would pass the results of the application's strdup() to another
-  // free().
-  const CURLcode code =
-      global_init(CURL_GLOBAL_DEFAULT, std::malloc, std::free, std::realloc, strdup, std::calloc);
+  CURLcode code = CURLE_FAILED_INIT;
+  if (prepare_curl_openssl_for_exit()) {
+    // With its own symbol scope, libcurl would pass the results of the application's strdup() to another
+    // free().
+    run_curl_calls([&] {
+      code = global_init(CURL_GLOBAL_DEFAULT, std::malloc, std::free, std::realloc, strdup, std::calloc);
+    });
+  }
   if (code != CURLE_OK)
     return make_error(ErrorCode::kUnavailable, "cannot initialize libcurl: {}", curl.easy_strerror(code));
   return curl;

@@ -56,6 +56,7 @@ class AnnouncementTest : public testing::TestWithParam<PeerDirection> {
         edge_links_.push_back(connect_hosts(edges_.back(), regionals_.back()));
       }
     }
+    announced_hosts_ = edges_;
     for (const auto& [host, peers] : peers_) restart_host(host);
     network_.run_for(70s);
     ASSERT_EQ(count_announced_routers(), kEdgeCount);
@@ -71,10 +72,10 @@ class AnnouncementTest : public testing::TestWithParam<PeerDirection> {
 
   void restart_host(HostId host) {
     network_.stop_node(host);
-    const bool is_edge = std::ranges::count(edges_, host) > 0;
+    const bool has_address = std::ranges::count(announced_hosts_, host) > 0;
     nodes_[host] = std::make_unique<AnnouncingNode>(
         network_.make_face_options(host == origin_ ? Role::kOrigin : Role::kRouter),
-        DiscoveryOptions{is_edge ? std::optional(network_.get_address(host)) : std::nullopt});
+        DiscoveryOptions{has_address ? std::optional(network_.get_address(host)) : std::nullopt});
     RoutingAgent& routing = nodes_[host]->routing_node.agent;
     routing.set_peers(peers_[host]);
     if (host == origin_) routing.start_origin({.origin_count = 1, .label = "origin"});
@@ -114,6 +115,7 @@ class AnnouncementTest : public testing::TestWithParam<PeerDirection> {
   std::array<HostId, 2> cores_{network_.add_host(), network_.add_host()};
   std::vector<HostId> regionals_;
   std::vector<HostId> edges_;
+  std::vector<HostId> announced_hosts_;
   std::vector<LinkId> edge_links_;
   LinkId origin_link_{};
   std::map<HostId, std::vector<SocketAddress>> peers_;
@@ -163,11 +165,36 @@ TEST_P(AnnouncementTest, OutageOfOneRouterLeavesItsSiblingsAnnounced) {
   }
 }
 
+TEST_P(AnnouncementTest, RouterThatLeavesItsParentWithdrawsNoSibling) {
+  peers_[edges_[0]].clear();
+  std::erase(peers_[regionals_[0]], network_.get_address(edges_[0]));
+  connect_hosts(edges_[0], regionals_[1]);
+  for (const HostId host : {edges_[0], regionals_[0], regionals_[1]}) {
+    nodes_[host]->routing_node.agent.set_peers(peers_[host]);
+    network_.wake_node(host);
+  }
+  network_.run_for(2s);
+  EXPECT_FALSE(network_.run_until([&] { return count_announced_routers() < kEdgeCount; }, 15s));
+}
+
 TEST_P(AnnouncementTest, LostSiteIsWithdrawnAfterRestartsOfTheCore) {
   for (const HostId core : cores_) {
     restart_host(core);
     network_.run_for(15s);
   }
+  stop_first_site();
+  network_.run_for(5s);
+  EXPECT_EQ(count_announced_routers(), kEdgeCount - kEdgesPerSite);
+}
+
+TEST_P(AnnouncementTest, LostRouterIsWithdrawnAlthoughItsChildHasValidatedIt) {
+  announced_hosts_.push_back(regionals_[0]);
+  for (const HostId core : cores_) network_.pause_node(core);
+  restart_host(regionals_[0]);
+  network_.run_for(2s);
+  for (const HostId core : cores_) network_.resume_node(core);
+  network_.run_for(15s);
+  ASSERT_EQ(count_announced_routers(), kEdgeCount + 1);
   stop_first_site();
   network_.run_for(5s);
   EXPECT_EQ(count_announced_routers(), kEdgeCount - kEdgesPerSite);

@@ -130,18 +130,18 @@ TEST_F(ReferralTest, WithdrawalHoldsUntilANewerAnnouncementWhichExpires) {
   EXPECT_THAT(refer_client().routers, IsEmpty());
 }
 
-TEST_F(ReferralTest, LossOfANeighborWithdrawsOnlyWhatThatRunHasValidated) {
+TEST_F(ReferralTest, LossOfANeighborWithdrawsWhatAnyCopySaysThatItHasValidated) {
   for (uint8_t number = 1; number <= 3; ++number) {
     Announcement announcement = make_announcement(number, 24);
-    if (number < 3) announcement.validator_id = NodeId{number};
+    if (number == 3) add_announcement(announcement);
+    announcement.validator_id = NodeId{number == 2 ? 98U : 99U};
     EXPECT_EQ(parse_discovery_message_as<Announcement>(MessageChannel::kDiscovery,
                                                        encode_discovery_message(announcement)),
               announcement);
     add_announcement(announcement);
   }
-  log.withdraw_validations(NodeId{1});
-  EXPECT_THAT(refer_client().routers, testing::UnorderedElementsAre(ReferredRouter{make_address(2)},
-                                                                    ReferredRouter{make_address(3)}));
+  log.withdraw_node(NodeId{99}, now);
+  EXPECT_THAT(refer_client().routers, ElementsAre(ReferredRouter{make_address(2)}));
 }
 
 TEST_F(ReferralTest, ReportsTheEgressAndCpuLimitsWithHysteresis) {

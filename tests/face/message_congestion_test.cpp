@@ -11,8 +11,12 @@ struct MessageLink {
   Duration buffer;
   double loss_rate = 0;
   double mean_burst_packets = 1;
-  bool has_delay_spikes = false;
+  testbed::MultiplierCycle delay_cycle;
   double min_goodput_mbps;
+
+  friend std::ostream& operator<<(std::ostream& stream, const MessageLink& link) {
+    return stream << link.name;
+  }
 };
 
 constexpr size_t kTransferBytes = 4'000'000;
@@ -25,9 +29,12 @@ class MessageCongestionTest : public FaceTest, public testing::WithParamInterfac
     testbed::LinkParameters parameters =
         testbed::make_symmetric_link(link.rate_mbps, link.rtt, link.loss_rate, link.mean_burst_packets);
     parameters.downlink.buffer = link.buffer;
-    if (link.has_delay_spikes) parameters.downlink.delay_cycle = {{1, 1, 40, 1, 10}, 200ms};
     start_nodes(Role::kRouter, parameters);
+    send_messages(1);
     network_.run_for(1s);
+    initiator_->messages.clear();
+    parameters.downlink.delay_cycle = link.delay_cycle;
+    network_.set_link_parameters(link_, parameters);
   }
 
   void send_messages(size_t count) {
@@ -52,18 +59,19 @@ TEST_P(MessageCongestionTest, BulkTransferUsesTheLinkWithFewRepeats) {
 
 INSTANTIATE_TEST_SUITE_P(Links, MessageCongestionTest,
                          testing::ValuesIn(std::vector<MessageLink>{
-                             {"Fast", 1000, 20ms, 20ms, 0, 1, false, 30},
-                             {"Local", 1000, 200us, 5ms, 0, 1, false, 30},
-                             {"Long", 1000, 200ms, 200ms, 0, 1, false, 4},
-                             {"Thin", 10, 20ms, 20ms, 0, 1, false, 6},
-                             {"ThinWithShortBuffer", 10, 50ms, 5ms, 0, 1, false, 3},
-                             {"ThinWithLongBuffer", 10, 20ms, 500ms, 0, 1, false, 6},
-                             {"VeryThin", 1, 20ms, 20ms, 0, 1, false, 0.6},
-                             {"RandomLoss", 100, 50ms, 50ms, 0.1, 1, false, 5},
-                             {"BurstLoss", 100, 50ms, 50ms, 0.1, 8, false, 3},
-                             {"ThinWithRandomLoss", 10, 20ms, 20ms, 0.1, 1, false, 5},
-                             {"DelaySpikes", 1000, 20ms, 20ms, 0, 1, true, 10}}),
-                         [](const auto& link) { return std::string(link.param.name); });
+                             {"Fast", 1000, 20ms, 20ms, 0, 1, {}, 30},
+                             {"Local", 1000, 200us, 5ms, 0, 1, {}, 30},
+                             {"Long", 1000, 200ms, 200ms, 0, 1, {}, 4},
+                             {"Thin", 10, 20ms, 20ms, 0, 1, {}, 6},
+                             {"ThinWithShortBuffer", 10, 50ms, 5ms, 0, 1, {}, 3},
+                             {"ThinWithLongBuffer", 10, 20ms, 500ms, 0, 1, {}, 6},
+                             {"VeryThin", 1, 20ms, 20ms, 0, 1, {}, 0.6},
+                             {"RandomLoss", 100, 50ms, 50ms, 0.1, 1, {}, 5},
+                             {"BurstLoss", 100, 50ms, 50ms, 0.1, 8, {}, 3},
+                             {"ThinWithRandomLoss", 10, 20ms, 20ms, 0.1, 1, {}, 5},
+                             {"DelaySpikes", 1000, 20ms, 20ms, 0, 1, {{1, 1, 40, 1, 10}, 200ms}, 10},
+                             {"LongerRoute", 100, 10ms, 50ms, 0.08, 1, {{19}}, 3}}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace rankcast

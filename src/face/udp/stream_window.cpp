@@ -27,6 +27,8 @@ void StreamWindow::record_ack(TimePoint now, TimePoint send_time, size_t deliver
   const Duration rtt = std::max<Duration>(now - send_time, 1us);
   min_rtt_ = std::min(min_rtt_, rtt);
   if (send_time < round_.start_time) return;
+  // So few bytes cause no queue, so a longer round trip is that of a new route.
+  if (round_.peak_bytes <= 2 * min_bytes_) min_rtt_ = rtt;
 
   double target_bytes = kStreamWindowGain * static_cast<double>(round_.peak_bytes);
   if (round_.lost_bytes == 0) {
