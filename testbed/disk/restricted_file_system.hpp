@@ -11,6 +11,7 @@ struct FileSystemRestrictions {
   bool refuses_links = false;
   bool refuses_non_ascii_names = false;
   std::optional<bool> fixed_executable_bit;
+  VolumeTraits volume_traits;
   bool refuses_renames_between_directories = false;
   std::optional<std::filesystem::path> isolated_directory;  ///< No rename enters or leaves its tree.
 };
@@ -31,6 +32,9 @@ class RestrictedFileSystem final : public FileSystem {
   DirectoryTraits get_directory_traits(const std::filesystem::path& /*directory*/) override {
     return {.has_predictable_renames =
                 !restrictions.isolated_directory && !restrictions.refuses_renames_between_directories};
+  }
+  VolumeTraits get_volume_traits(const std::filesystem::path& /*directory*/) override {
+    return restrictions.volume_traits;
   }
   std::optional<uint64_t> get_free_space(const std::filesystem::path& directory) override;
   Result<std::vector<std::string>> list_directory(const std::filesystem::path& directory) override;

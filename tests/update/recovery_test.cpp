@@ -91,6 +91,37 @@ TEST_F(RecoveryTest, LossOfAllStagedFilesLeavesAWholeVersion) {
   });
 }
 
+TEST_F(RecoveryTest, LargeCommitOnALinearFileSystemIsShardedAndRecovers) {
+  std::array<Snapshot, 2> entries;
+  for (int number = 0; number < 1100; ++number) {
+    entries[0][fmt::format("{}/{}", number / 50, number)] = make_file(fmt::format("old {}", number));
+    entries[1][fmt::format("{}/{}", number / 50, number)] = make_file(fmt::format("new {}", number));
+  }
+  create_scenario(entries[0], entries[1]);
+  file_system.restrictions.volume_traits.may_lack_modes = true;
+  ASSERT_TRUE(fetch_new_version(true));
+  EXPECT_LE(disk.list_directory("/games/output.rankcast/staging").value().size(), 64U);
+  save_disk();
+  const auto commit = [this] { return commit_staged_output(file_system, kOutputPath, 0); };
+  size_t recovery_count = 0;
+  bool is_interrupted = true;
+  for (size_t call_index = 0; is_interrupted && !HasFailure(); call_index += 4999) {
+    SCOPED_TRACE(call_index);
+    reset_disk();
+    is_interrupted = interrupt_operation(call_index, [&] { std::ignore = commit(); });
+    disk.cut_power(call_index);
+    recovery_count +=
+        recover_output(file_system, kOutputPath).value().action == RecoveryAction::kNone ? 0 : 1;
+    if (read_snapshot(disk) == old_tree) {
+      EXPECT_TRUE(commit());
+    }
+    EXPECT_EQ(read_snapshot(disk), new_tree);
+  }
+  EXPECT_GT(recovery_count, 2U);
+  for (const char* name : {"staging", "backup", "displaced"})
+    EXPECT_FALSE(has_path(Path("/games/output.rankcast") / name));
+}
+
 TEST_F(RecoveryTest, EditAfterTheInterruptionDoesNotBlockARollback) {
   create_default_scenario();
   Snapshot edited_tree = old_tree;

@@ -419,7 +419,7 @@ Result<std::optional<StoredCommit>> read_stored_commit(const StateDirectory& sta
 
 void remove_published_backups(FileSystem& file_system, const StagingLocations& locations,
                               const CommitPlan& plan) {
-  const StagingLocation location = locations.get_state_backup_location();
+  const StagingLocation location = locations.get_backup_location(plan, 0);
   if (file_system.read_link(location.directory)) return;
   for (const Removal& removal : plan.removals) {
     const std::filesystem::path path = location.get_path(get_backup_name(removal.path));

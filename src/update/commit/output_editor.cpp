@@ -42,9 +42,9 @@ void discard_changed_times(const FileStatus& status, std::optional<FileTimes>& v
 
 Result<> OutputEditor::move_entries_to_backups() {
   if (std::ranges::count(plan_->removals, 0, &Removal::location_index) > 0) {
-    const std::filesystem::path directory = locations_->get_state_backup_location().directory;
-    if (file_system_->read_link(directory)) RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory));
-    RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory));
+    const StagingLocation location = locations_->get_backup_location(*plan_, 0);
+    const std::filesystem::path& directory = location.directory;
+    RANKCAST_RETURN_IF_ERROR(locations_->create_state_directories(location));
     std::set<std::string_view> parents;
     for (const Removal& removal : plan_->removals) {
       if (removal.location_index == 0 && removal.reason == RemovalReason::kDisplaced &&
@@ -157,9 +157,12 @@ Result<> OutputEditor::sync_changed_paths() {
       changed_paths_.insert(plan_->staging_directories[index - 1]);
       continue;
     }
-    for (const auto& [directory, name_prefix] :
-         {locations_->get_state_location(), locations_->get_state_backup_location()})
-      RANKCAST_RETURN_IF_ERROR(file_system_->get_status(directory).map(std::bind_front(add_path, directory)));
+    for (const StagingLocation& location :
+         {locations_->get_location(*plan_, 0), locations_->get_backup_location(*plan_, 0)}) {
+      for (const std::filesystem::path& directory : location.list_directories())
+        RANKCAST_RETURN_IF_ERROR(
+            file_system_->get_status(directory).map(std::bind_front(add_path, directory)));
+    }
   }
   // An interrupted step can have created an ancestor.
   for (const std::string& path : PathList(changed_paths_)) {
@@ -176,10 +179,8 @@ Result<> OutputEditor::sync_changed_paths() {
 }
 
 std::filesystem::path OutputEditor::get_backup_path(const Removal& removal) const {
-  const StagingLocation location = removal.location_index == 0
-                                       ? locations_->get_state_backup_location()
-                                       : locations_->get_location(*plan_, removal.location_index);
-  return location.get_path(get_backup_name(removal.path));
+  return locations_->get_backup_location(*plan_, removal.location_index)
+      .get_path(get_backup_name(removal.path));
 }
 
 Result<bool> OutputEditor::has_backup(const Removal& removal) const {
@@ -346,7 +347,7 @@ Result<> OutputEditor::uninstall_entry(const TreeEntry& entry, EntryPlan& entry_
   const auto status = inspector_->get_status(path);
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status || (*status)->is_directory) return {};
-  RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(location.directory));
+  RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(checked_path.parent_path()));
   RANKCAST_RETURN_IF_ERROR(file_system_->rename_file(plan_->root.path / path, checked_path));
   return stage_or_displace();
 }

@@ -40,8 +40,42 @@ std::string get_backup_name(std::string_view path) {
 }
 
 StagingLocation StagingLocations::get_location(const CommitPlan& plan, LocationIndex index) const {
-  if (index == 0) return get_state_location();
+  if (index == 0) return {get_state_location().directory, {}, plan.is_sharded == true};
   return get_output_location(remove_trailing_separator(plan.root.path / plan.staging_directories[index - 1]));
+}
+
+StagingLocation StagingLocations::get_backup_location(const CommitPlan& plan, LocationIndex index) const {
+  if (index == 0) return {get_state_backup_location().directory, {}, plan.is_sharded == true};
+  return get_location(plan, index);
+}
+
+Result<> StagingLocations::create_state_directories(const StagingLocation& location) const {
+  FileSystem& file_system = state_->get_file_system();
+  for (const std::filesystem::path& directory : location.list_directories()) {
+    if (file_system.read_link(directory)) RANKCAST_RETURN_IF_ERROR(file_system.remove_file(directory));
+    RANKCAST_RETURN_IF_ERROR(file_system.create_directories(directory));
+  }
+  return location.is_sharded ? file_system.sync_directory(location.directory) : Result<>();
+}
+
+Result<std::vector<StagingLocation>> StagingLocations::list_state_parts(
+    const StagingLocation& location) const {
+  FileSystem& file_system = state_->get_file_system();
+  std::vector<StagingLocation> parts;
+  // A sweep must not empty the target of a link.
+  const auto add_directory = [&](const std::filesystem::path& path) {
+    return file_system.get_link_status(path).map([&](const std::optional<FileStatus>& status) {
+      if (status && status->is_directory) parts.insert(parts.begin(), {path});
+    });
+  };
+  RANKCAST_RETURN_IF_ERROR(add_directory(location.directory));
+  if (parts.empty()) return parts;
+  const auto names = file_system.list_directory(location.directory);
+  RANKCAST_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (name.starts_with(kShardPrefix)) RANKCAST_RETURN_IF_ERROR(add_directory(location.directory / name));
+  }
+  return parts;
 }
 
 Result<> StagingLocations::add_directories(std::span<const std::string> directories) const {
@@ -83,9 +117,9 @@ Result<> StagingLocations::remove_unused_entries(const NameFilter& is_used) {
   }
   RANKCAST_RETURN_IF_ERROR(sweep_location(get_state_probe_location(), {}));
   for (const StagingLocation& location : {get_state_backup_location(), get_state_location()}) {
-    // The sweep would otherwise empty the target of the link.
-    if (!state_->get_file_system().read_link(location.directory))
-      RANKCAST_RETURN_IF_ERROR(sweep_location(location, is_kept));
+    const auto parts = list_state_parts(location);
+    RANKCAST_RETURN_IF_ERROR(parts);
+    for (const StagingLocation& part : *parts) RANKCAST_RETURN_IF_ERROR(sweep_location(part, is_kept));
   }
   return {};
 }
@@ -99,6 +133,11 @@ Result<> StagingLocations::sweep_location(const StagingLocation& location, const
   RANKCAST_RETURN_IF_ERROR(names);
   for (const std::string_view entry_name : *names) {
     if (!entry_name.starts_with(location.name_prefix)) continue;
+    if (entry_name.starts_with(kShardPrefix)) {
+      const auto status = file_system.get_link_status(location.directory / entry_name);
+      RANKCAST_RETURN_IF_ERROR(status);
+      if (!*status || (*status)->is_directory) continue;
+    }
     const std::string_view name = entry_name.substr(location.name_prefix.size());
     if (!location.name_prefix.empty() && !is_temporary_name(name)) continue;
     if (name.starts_with(kBackupPrefix)) {
@@ -118,8 +157,12 @@ Result<> StagingLocations::remove_all_entries() {
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_path() / kSpoolFileName));
   remove_partial_downloads(*state_);
   RANKCAST_RETURN_IF_ERROR(remove_recursively(file_system, state_->get_provisional_root()));
-  for (const StagingLocation& location : {get_state_backup_location(), get_state_location()})
-    RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(location.directory));
+  for (const StagingLocation& location : {get_state_backup_location(), get_state_location()}) {
+    const auto parts = list_state_parts(location);
+    RANKCAST_RETURN_IF_ERROR(parts);
+    for (const StagingLocation& part : *parts)
+      RANKCAST_RETURN_IF_ERROR(file_system.remove_empty_directory(part.directory));
+  }
   const auto staged_directories = list_staged_directories(file_system, state_->get_path());
   RANKCAST_RETURN_IF_ERROR(staged_directories);
   if (!staged_directories->empty()) return {};

@@ -28,6 +28,11 @@ class StagingLocations {
   /// A program that empties the staging directory must not destroy both versions.
   [[nodiscard]] StagingLocation get_state_backup_location() const { return {state_->get_path() / "backup"}; }
 
+  [[nodiscard]] StagingLocation get_backup_location(const CommitPlan& plan, LocationIndex index) const;
+
+  /// Creates the directories of a location in the state directory, in place of any links.
+  [[nodiscard]] Result<> create_state_directories(const StagingLocation& location) const;
+
   /// The probes for the state directory are beside its staged files, not among them.
   [[nodiscard]] StagingLocation get_state_probe_location() const {
     return get_output_location(state_->get_path());
@@ -63,6 +68,8 @@ class StagingLocations {
  private:
   /// The result also has the root.
   [[nodiscard]] Result<PathList> read_directory_list() const;
+  /// Returns the existing shards of `location`, and then itself, each as a location without shards.
+  [[nodiscard]] Result<std::vector<StagingLocation>> list_state_parts(const StagingLocation& location) const;
   Result<> sweep_location(const StagingLocation& location, const NameFilter& is_used);
   /// Creates the durable counterpart of the output's `directory`, with no more access than that has.
   Result<> create_displaced_directory(std::string_view directory);

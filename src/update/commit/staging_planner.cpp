@@ -9,6 +9,8 @@ namespace {
 /// order.
 constexpr uint64_t kMinReservedFileBytes = uint64_t{16} << 20;
 
+constexpr size_t kMaxUnshardedCount = 1000;
+
 /// The entry index for each name of a staged file.
 using StagedNames = std::map<std::string, size_t, std::less<>>;
 
@@ -41,10 +43,9 @@ class LocationChooser {
 
   Result<> choose_locations() {
     collect_anchors();
-    const StagingLocation state_location = locations_->get_state_location();
-    if (file_system_->read_link(state_location.directory))
-      RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(state_location.directory));
-    RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(state_location.directory));
+    if (!plan_->is_sharded) plan_->is_sharded = needs_shards();
+    const StagingLocation state_location = locations_->get_location(*plan_, 0);
+    RANKCAST_RETURN_IF_ERROR(locations_->create_state_directories(state_location));
     state_traits_ = file_system_->get_directory_traits(state_location.directory);
     RANKCAST_RETURN_IF_ERROR(select_probed_anchors());
     RANKCAST_RETURN_IF_ERROR(probe_anchors());
@@ -63,6 +64,14 @@ class LocationChooser {
     LocationIndex location_index = 0;
     bool has_fixed_mode = false;
   };
+
+  /// FAT and exFAT search a directory linearly.
+  [[nodiscard]] bool needs_shards() const {
+    const size_t new_count = std::ranges::count(plan_->entries, EntryAction::kInstall, &EntryPlan::action);
+    return std::max(new_count, plan_->removals.size()) > kMaxUnshardedCount &&
+           file_system_->get_volume_traits(locations_->get_state_location().directory.parent_path())
+               .may_lack_modes;
+  }
 
   /// The root is always probed. A subdirectory is not if its traits predict the same result.
   Result<> select_probed_anchors() {
@@ -214,7 +223,8 @@ Result<std::vector<LocalRange>> find_staged_ranges(FileSystem& file_system, Stag
     if (match == entry_indexes->end()) return false;
     const size_t index = match->second;
     const auto status = file_system.get_link_status(location.get_path(name)).value_or(std::nullopt);
-    if (locations.get_location(plan, plan.entries[index].location_index).directory != location.directory ||
+    if (locations.get_location(plan, plan.entries[index].location_index).get_path(name) !=
+            location.get_path(name) ||
         !status || !status->is_regular_file || status->link_count > 1 ||
         status->size_bytes > files.get_entries()[index].range.size_bytes) {
       return false;

@@ -46,8 +46,11 @@ class StagedUpdatePlanner {
     const auto confined_file_system =
         file_system.confine_changes(state_->get_output_path(), plan->root.relocated_directories);
     RANKCAST_RETURN_IF_ERROR(file_system.create_directories(plan->root.path));
-    if (!reuse_locations(*plan))
-      RANKCAST_RETURN_IF_ERROR(choose_locations(*confined_file_system, *locations_, index_->files, *plan));
+    plan->is_sharded = staged_plan_->is_sharded;
+    // A sweep can have removed an empty shard.
+    RANKCAST_RETURN_IF_ERROR(
+        reuse_locations(*plan) ? locations_->create_state_directories(locations_->get_location(*plan, 0))
+                               : choose_locations(*confined_file_system, *locations_, index_->files, *plan));
     for (const TreeEntry& entry : index_->files.get_entries()) {
       if (entry.type != EntryType::kDirectory &&
           plan->entries[index_->files.get_entry_index(entry)].action == EntryAction::kInstall)

@@ -488,12 +488,14 @@ class DirectoryInstallation final : public Installation {
   }
 
   Result<> sync_files(std::span<const TreeEntry* const> files) {
-    const size_t location_count = plan_.staging_directories.size() + 1;
-    return file_system_->sync_paths(files.size() + location_count + 1, [&](size_t index) {
-      // The entry of the staging directory must be durable before that of the log.
-      if (index == files.size() + location_count) return state_->get_path();
-      return index < files.size() ? get_staged_path(*files[index])
-                                  : locations_->get_location(plan_, index - files.size()).directory;
+    std::vector<std::filesystem::path> directories;
+    for (LocationIndex index = 0; index <= plan_.staging_directories.size(); ++index)
+      std::ranges::move(locations_->get_location(plan_, index).list_directories(),
+                        std::back_inserter(directories));
+    // The entry of the staging directory must be durable before that of the log.
+    directories.push_back(state_->get_path());
+    return file_system_->sync_paths(files.size() + directories.size(), [&](size_t index) {
+      return index < files.size() ? get_staged_path(*files[index]) : directories[index - files.size()];
     });
   }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kFirstInstallationFlag = 1;
 constexpr uint64_t kRecordedIndexFlag = 2;
 constexpr uint64_t kUninstallFlag = 4;
+constexpr uint64_t kShardedFlag = 8;  ///< From release 0.6.0.
 
 void write_plan_flag(ByteWriter& writer, bool value) { writer.write_varint(value ? 1 : 0); }
 bool read_plan_flag(ByteReader& reader) { return reader.read_varint(1) == 1; }
@@ -76,7 +77,8 @@ void write_commit_plan(const CommitPlan& plan, const TreeIndex& index, const Blo
   writer.write_string(plan.name);
   writer.write_varint((plan.is_first_installation ? kFirstInstallationFlag : 0) |
                       (plan.recorded_index ? kRecordedIndexFlag : 0) |
-                      (plan.is_uninstall ? kUninstallFlag : 0));
+                      (plan.is_uninstall ? kUninstallFlag : 0) |
+                      (plan.is_sharded == true ? kShardedFlag : 0));
   write_plan_flag(writer, plan.has_mixed_versions);
   write_provenance(blocks, plan.provenance);
   write_string_list(blocks, plan.root.relocated_directories);
@@ -93,7 +95,9 @@ void write_commit_plan(const CommitPlan& plan, const TreeIndex& index, const Blo
 std::optional<StoredCommit> parse_commit_plan(ByteSpan fields) {
   ByteReader reader(fields);
   CommitPlan plan{.name = reader.read_string()};
-  const uint64_t flags = reader.read_varint(kFirstInstallationFlag | kRecordedIndexFlag | kUninstallFlag);
+  const uint64_t flags =
+      reader.read_varint(kFirstInstallationFlag | kRecordedIndexFlag | kUninstallFlag | kShardedFlag);
+  plan.is_sharded = (flags & kShardedFlag) != 0;
   plan.is_first_installation = (flags & kFirstInstallationFlag) != 0;
   plan.is_uninstall = (flags & kUninstallFlag) != 0;
   plan.has_mixed_versions = read_plan_flag(reader);

@@ -51,6 +51,9 @@ struct CommitPlan {
   std::optional<TreeIndex> recorded_index;
   bool is_uninstall = false;  ///< The version gets no record.
 
+  /// StagingLocation::is_sharded of the state directory. The first choose_locations() decides it.
+  std::optional<bool> is_sharded;
+
   // The rest is not stored.
   bool has_other_versions = false;  ///< At the time of the plan.
   std::vector<CopiedFile> copied_files;

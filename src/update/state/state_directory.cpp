@@ -1,6 +1,7 @@
 #include "update/state/state_directory.hpp"
 
 #include <algorithm>
+#include <charconv>
 
 #include "client/staging_area.hpp"
 
@@ -10,6 +11,13 @@ namespace {
 constexpr std::string_view kLockName = "lock";
 constexpr std::string_view kPreloadLockName = "preload-lock";
 constexpr int kWaitLockCount = 8;
+
+/// A directory of FAT32 holds about 16,000 staged names, and each shard occupies a cluster.
+constexpr unsigned kShardCount = 64;
+
+std::string get_shard_name(unsigned number) {
+  return fmt::format("{}{}", kShardPrefix, number % kShardCount);
+}
 
 std::string get_wait_lock_name(int index) { return fmt::format("wait-lock-{}", index); }
 
@@ -48,6 +56,21 @@ Result<std::vector<std::string>> list_optional_directory(FileSystem& file_system
   if (names) return names;
   const auto status = file_system.get_status(path);
   return status && !status->value_or(FileStatus()).is_directory ? std::vector<std::string>() : names;
+}
+
+std::filesystem::path StagingLocation::get_path(std::string_view name) const {
+  if (!is_sharded) return directory / std::string(name_prefix).append(name);
+  const std::string_view digits = name.substr(name.size() - 2);
+  unsigned number = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+  return directory / get_shard_name(number) / name;
+}
+
+std::vector<std::filesystem::path> StagingLocation::list_directories() const {
+  std::vector paths{directory};
+  for (unsigned number = 0; is_sharded && number < kShardCount; ++number)
+    paths.push_back(directory / get_shard_name(number));
+  return paths;
 }
 
 Result<> remove_recursively(FileSystem& file_system, const std::filesystem::path& path) {

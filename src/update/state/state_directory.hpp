@@ -29,10 +29,17 @@ struct StagingLocation {
   std::filesystem::path directory;
   std::string_view name_prefix;
 
-  [[nodiscard]] std::filesystem::path get_path(std::string_view name) const {
-    return directory / std::string(name_prefix).append(name);
-  }
+  /// The entries are in subdirectories, by the hexadecimal digits that end their names.
+  bool is_sharded = false;
+
+  [[nodiscard]] std::filesystem::path get_path(std::string_view name) const;
+
+  /// Returns `directory`, and then each shard.
+  [[nodiscard]] std::vector<std::filesystem::path> list_directories() const;
 };
+
+/// Starts the name of a shard. Earlier releases displace such an entry, and so delete no backup in it.
+inline constexpr std::string_view kShardPrefix = "old-shard-";
 
 inline constexpr std::string_view kOutputStagingPrefix = ".rankcast-staging-";
 
