@@ -242,11 +242,12 @@ class ComponentModelTest : public TreeFixture {
     if (!model_.installed.contains(component.label)) return;
     commit_versions();
     const ModelVersion version = model_.installed.at(component.label);
-    const std::string name = get_installed_name(find_record(version).value());
+    // A requested repair can identify an earlier record, and so change its name.
     const auto run_uninstall = [&] {
-      return uninstall_version(file_system_, kOutputPath, name).map([](const auto& /*paths*/) {});
+      return uninstall_version(file_system_, kOutputPath, get_installed_name(find_record(version).value()))
+          .map([](const auto& /*paths*/) {});
     };
-    note_step("uninstall", name);
+    note_step("uninstall", version.manifest->name);
     if (sample_chance(2)) {
       run_killed_operation([&](const auto& /*is_killed*/) { std::ignore = run_uninstall(); });
       if (is_version_present(read_snapshot(disk), version)) return;

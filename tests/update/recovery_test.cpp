@@ -105,7 +105,7 @@ TEST_F(RecoveryTest, LargeCommitOnALinearFileSystemIsShardedAndRecovers) {
   const auto commit = [this] { return commit_staged_output(file_system, kOutputPath, 0); };
   size_t recovery_count = 0;
   bool is_interrupted = true;
-  for (size_t call_index = 0; is_interrupted && !HasFailure(); call_index += 4999) {
+  for (size_t call_index = 0; is_interrupted && !HasFailure(); call_index += 2999) {
     SCOPED_TRACE(call_index);
     reset_disk();
     is_interrupted = interrupt_operation(call_index, [&] { std::ignore = commit(); });

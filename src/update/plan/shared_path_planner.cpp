@@ -157,41 +157,50 @@ class SharedPathPlanner {
 
   /// Only an entry of a replaced version, or the lack of any, makes way for another component's.
   Result<> plan_dropped_path(const PathState& state, SharedPathChange& change) {
-    const ListedEntry& first = state.candidates.front();
-    const auto is_supplier = [&](const ListedEntry& listed) { return !first.overrides_entry(listed); };
-    if (state.occupant) {
-      const ListedEntry* remaining = find_content(state.others, state.occupant->content);
-      // The file of a version without a rank can equal the one that has overridden `first`.
-      const bool is_override =
-          !state.has_occupant(first) && std::ranges::any_of(state.replaced, [&](const ListedEntry& replaced) {
-            return replaced.overrides_entry(first) && state.has_occupant(replaced);
-          });
-      if (remaining != nullptr && is_supplier(*remaining) && !is_override) {
-        keep_occupant(state, *remaining, change);
-        if (change.method == SupplyMethod::kKeep) change.supplier.reset();
-        return plan_removal(state, change);
-      }
-      if (!state.occupant->is_unreadable && find_content(state.replaced, state.occupant->content) == nullptr)
-        return {};
+    if (!state.occupant) return claim_missing_path(change.path) ? select_supplier(state, change) : Result<>();
+    if (const ListedEntry* remaining = find_remaining_supplier(state)) {
+      keep_occupant(state, *remaining, change);
+      if (change.method == SupplyMethod::kKeep) change.supplier.reset();
+      return plan_removal(state, change);
     }
-    if (!state.occupant && !claim_missing_path(change.path)) return {};
-    const bool is_directory = state.occupant && state.occupant->type == EntryType::kDirectory;
-    if (!is_directory) RANKCAST_RETURN_IF_ERROR(select_supplier(state, change));
-    if (!state.occupant) return {};
+    if (!state.occupant->is_unreadable && find_content(state.replaced, state.occupant->content) == nullptr)
+      return {};
+    if (state.occupant->type != EntryType::kDirectory)
+      RANKCAST_RETURN_IF_ERROR(select_supplier(state, change));
+    const auto is_supplier = [&](const ListedEntry& listed) {
+      return !state.candidates.front().overrides_entry(listed);
+    };
     if (std::ranges::none_of(state.replaced, is_supplier)) {
       // The file has stood in for a missing one.
       if (!change.supplier && !state.occupant->is_unreadable)
         change.removal = make_removal(state, change.path, RemovalReason::kObsolete);
     } else if (!change.supplier || !is_supplier(*change.supplier)) {
-      const bool was_stored = std::ranges::any_of(
-          state.replaced, [&](const ListedEntry& replaced) { return replaced.overrides_entry(first); });
-      return make_error(
-          ErrorCode::kConflict, "cannot restore {}, because {}; fetch {} first",
-          (plan_->root.path / change.path).string(),
-          was_stored ? fmt::format("its copy in {} is lost", kOverriddenDirectoryName) : "it was displaced",
-          format_version_names(*first.provenance));
+      return make_loss_error(state, change.path);
     }
     return plan_removal(state, change);
+  }
+
+  /// Returns the other component's entry that a dropped path has and keeps, or null.
+  static const ListedEntry* find_remaining_supplier(const PathState& state) {
+    const ListedEntry& first = state.candidates.front();
+    if (state.has_occupant(first)) return &first;
+    const ListedEntry* remaining = find_content(state.others, state.occupant->content);
+    // The file of a version without a rank can equal the one that has overridden `first`.
+    const bool is_override = std::ranges::any_of(state.replaced, [&](const ListedEntry& replaced) {
+      return replaced.overrides_entry(first) && state.has_occupant(replaced);
+    });
+    return remaining == nullptr || first.overrides_entry(*remaining) || is_override ? nullptr : remaining;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_loss_error(const PathState& state, const std::string& path) const {
+    const ListedEntry& first = state.candidates.front();
+    const bool was_stored = std::ranges::any_of(
+        state.replaced, [&](const ListedEntry& replaced) { return replaced.overrides_entry(first); });
+    return make_error(
+        ErrorCode::kConflict, "cannot restore {}, because {}; fetch {} first",
+        (plan_->root.path / path).string(),
+        was_stored ? fmt::format("its copy in {} is lost", kOverriddenDirectoryName) : "it was displaced",
+        format_version_names(*first.provenance));
   }
 
   /// Returns false if the commit can install another spelling of `path`, which no existing entry reveals.
