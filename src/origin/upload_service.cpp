@@ -8,7 +8,10 @@ namespace rankcast {
 namespace {
 
 /// Each transfer has two open files.
-constexpr size_t kMaxSessions = 256;
+constexpr size_t kMaxTransferSessions = 256;
+
+/// A publish offers up to 32 aliases at once. An alias has no open file unless its data needs a transfer.
+constexpr size_t kMaxSessions = 33 * kMaxTransferSessions;
 
 /// Reports are also the traffic by which the face notices a dead publisher.
 constexpr Duration kReportInterval = 100ms;
@@ -47,9 +50,9 @@ Result<> UploadService::handle_offer(TimePoint now, FaceId face_id, const Publis
     return make_error(ErrorCode::kUnavailable,
                       "{} is outside the name prefixes that this origin stores (--prefix)", manifest.name);
   }
-  if (sessions_.size() >= kMaxSessions) {
+  if (sessions_.size() >= kMaxSessions || (!offer.is_alias && !can_start_transfer())) {
     return make_error(ErrorCode::kUnavailable, "the origin has reached its limit of {} concurrent publishes",
-                      kMaxSessions);
+                      kMaxTransferSessions);
   }
   if (offer.is_alias && !inventory_->has_generations(manifest))
     return make_error(ErrorCode::kUnavailable, "the origin does not have the content {}",
@@ -101,7 +104,7 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
   if (!entry || (session.is_committed && !entry->record)) return make_removal_error();
   session.is_committed |= has_manifest(entry->record);
   // No replication copies reused data whose own name is outside --prefix, or is not trusted.
-  if (session.is_alias && !entry->is_complete && (!session.handle || result))
+  if (session.is_alias && !entry->is_complete && (session.handle ? result.has_value() : can_start_transfer()))
     session.handle = transfers_->start_transfer(session.manifest, face_id);
   const bool is_complete = session.is_alias
                                ? entry->is_complete && (!session.verifier || session.verifier->is_verified())
@@ -112,6 +115,11 @@ std::optional<Result<>> UploadService::poll_session(TimePoint now, FaceId face_i
     return std::nullopt;
   spdlog::info("published {}", to_string(get_reference(*session.manifest)));
   return Result<>{};
+}
+
+bool UploadService::can_start_transfer() const {
+  const auto needs_files = [](const auto& item) { return !item.second.is_alias || item.second.handle; };
+  return std::cmp_less(std::ranges::count_if(sessions_, needs_files), kMaxTransferSessions);
 }
 
 void UploadService::end_session(FaceId face_id) {
@@ -171,7 +179,8 @@ TimePoint UploadService::verify_reused_data(TimePoint now, FaceId face_id, Sessi
   const std::shared_ptr<const Inventory::Entry> entry = session.entry.lock();
   if (!session.verifier || session.verifier->is_verified() || !entry->is_complete) return kNoDeadline;
   if (const auto& damage = session.verifier->get_damage();
-      damage && std::exchange(session.reported_damage_index, damage->index) != damage->index) {
+      damage && (session.handle || can_start_transfer()) &&
+      std::exchange(session.reported_damage_index, damage->index) != damage->index) {
     replicator_->handle_damage({session.manifest->content_id, damage->index}, damage->error);
     session.handle = transfers_->start_transfer(session.manifest, face_id);
   }

@@ -58,6 +58,8 @@ class UploadService {
   /// Returns the result of a session that has ended.
   std::optional<Result<>> poll_session(TimePoint now, FaceId face_id, Session& session);
 
+  [[nodiscard]] bool can_start_transfer() const;
+
   /// Also removes the upload if only the session has protected it from a change of its name.
   void end_session(FaceId face_id);
   [[nodiscard]] bool is_upload_superseded(const Session& session) const;

@@ -28,6 +28,10 @@ FileTable list_retired_files(const FileTable& files, std::span<const BaseVersion
       }
     }
   }
+  // Only a console without its records needs these paths, so the oldest give way at the limit of a table.
+  for (int age = kMaxRetiredVersionCount; entries.size() > kMaxEntryCount; --age)
+    std::erase_if(entries,
+                  [age](const auto& item) { return item.second.second->retired_version_count >= age; });
   FileTable retired_files;
   for (const auto& [path, origin] : entries) {
     PieceIndex index = retired_files.get_piece_count();
@@ -167,10 +171,6 @@ Result<> write_update(const SourceTree& source, std::span<const BaseVersion> bas
   }
   index.retired_files = list_retired_files(source.files, delta_bases);
   if (options.key) index.delta_segments.push_back(make_salt_segment(*options.key));
-  if (index.retired_files.get_entries().size() > kMaxEntryCount) {
-    return make_error(ErrorCode::kInvalidArgument, "the base versions have more than {} other paths",
-                      kMaxEntryCount);
-  }
   if (!delta_bases.empty() && writer.get_size() > kGenerationBytes / 2)
     RANKCAST_RETURN_IF_ERROR(writer.pad_to_generation());
   footer.update_offset = writer.get_size();

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "config/key_files.hpp"
+#include "client/file_output.hpp"
 #include "io/cgroups.hpp"
 #include "io/posix_file_system.hpp"
 #include "packer/portable_names.hpp"
@@ -18,8 +18,7 @@ namespace {
 
 OutputFetcher make_base_fetcher(const TreeArguments& arguments, const PublisherOptions& options,
                                 PackProgress& progress) {
-  const auto trust_store =
-      std::make_shared<TrustStore>(get_or_throw(load_trust_store(arguments.trust_specifications)));
+  const auto trust_store = std::make_shared<TrustStore>(arguments.trust_store);
   trust_store->set_own_key(derive_public_key(options.private_key));
   // The file of an earlier publisher key can name an earlier network key.
   if (options.faces.identity) trust_store->add_alternative_root_key(options.faces.identity->get_root_key());
@@ -197,7 +196,8 @@ FetchedBases fetch_bases(const TreeArguments& arguments, const PublisherContext&
   return result;
 }
 
-std::vector<VersionDescription> fetch_adopted_versions(const TreeArguments& arguments,
+/// Only a preview reads the file tables, of which a version can adopt a thousand.
+std::vector<VersionDescription> fetch_adopted_versions(PackPurpose purpose, const TreeArguments& arguments,
                                                        const OutputFetcher& fetcher,
                                                        const PrivateKey& private_key) {
   std::vector<VersionDescription> versions;
@@ -205,16 +205,23 @@ std::vector<VersionDescription> fetch_adopted_versions(const TreeArguments& argu
     const Result<VersionDescription> version =
         resolve_base(fetcher, name, private_key, "--adopt").and_then(fetch_version_description);
     versions.push_back(get_or_throw(version));
+    if (purpose == PackPurpose::kPublish) versions.back().files = {};
   }
   return versions;
 }
 
-enum class PackPurpose : uint8_t { kPublish, kPreview };
+/// A publish completes an unfinished change of its name first.
+NameChangeOutcome read_own_name(PackPurpose purpose, const PublisherContext& context,
+                                const std::string& name) {
+  if (purpose == PackPurpose::kPreview) return {read_name(context, name)};
+  NameChangeRequest request = make_lookup_request(name, context.private_key);
+  request.proposer_options.precedes_publish = true;
+  return run_name_change(context, request);
+}
 
 PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
                         const std::filesystem::path& temporary_directory, const PublisherContext& context,
-                        PackProgress& progress, PublisherOptions& options,
-                        const std::optional<PackedSource>& kept_tree = {}) {
+                        PackProgress& progress, PublisherOptions& options) {
   const OutputFetcher fetcher = make_base_fetcher(arguments, options, progress);
   PosixFileSystem file_system(SyncSupport::kOptional);
   PackOptions pack_options{.thread_count = count_usable_cpus()};
@@ -226,22 +233,18 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
   std::vector<VersionDescription> base_descriptions;
   std::ranges::transform(bases, std::back_inserter(base_descriptions), &BaseVersion::describe_version);
   const std::vector<VersionDescription> adopted_versions =
-      fetch_adopted_versions(arguments, fetcher, context.private_key);
-  if (kept_tree) {
-    pack_options.statement = kept_tree->statement;
-  } else if (arguments.component.is_stated()) {
+      arguments.recorded_statement ? std::vector<VersionDescription>()
+                                   : fetch_adopted_versions(purpose, arguments, fetcher, context.private_key);
+  pack_options.statement = arguments.recorded_statement;
+  if (arguments.component.is_stated() && !pack_options.statement)
     pack_options.statement =
         get_or_throw(make_component_statement(arguments.component, base_descriptions, adopted_versions));
-  }
   SourceTree source = get_or_throw(read_source_tree(
       file_system, options.source_path, pack_options.thread_count, progress, arguments.excluded_patterns));
   const std::vector<Manifest> dependencies = list_dependencies(context, fetched_bases.manifests);
-  NameChangeRequest lookup_request = make_lookup_request(options.name, context.private_key);
-  lookup_request.proposer_options.precedes_publish = true;
-  const NameChangeOutcome lookup =
-      purpose == PackPurpose::kPublish && (arguments.is_embargoed || !bases.empty())
-          ? run_name_change(context, lookup_request)
-          : NameChangeOutcome();
+  const NameChangeOutcome lookup = arguments.is_embargoed || !bases.empty()
+                                       ? read_own_name(purpose, context, options.name)
+                                       : NameChangeOutcome();
   const RecordSet& records = lookup.records;
   options.revocations = lookup.revocations;
   if (arguments.is_embargoed) {
@@ -270,6 +273,7 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
   std::ranges::transform(fetched_bases.manifests, std::back_inserter(packed.required_bases), get_reference);
   packed.unmatched_patterns = source.unmatched_patterns;
   packed.statement = footer.statement;
+  if (!arguments.component.adopted_names.empty()) packed.lineage.recorded_statement = footer.statement;
   if (footer.statement)
     packed.unadopted_base_names = list_unadopted_bases(*footer.statement, base_descriptions);
   if (purpose == PackPurpose::kPreview) {
@@ -283,8 +287,8 @@ PackedSource run_packer(PackPurpose purpose, const TreeArguments& arguments,
 }
 
 /// Reads the tables of the `published` tree, even if the origins no longer trust its key.
-BaseVersion fetch_published_tree(const PublisherContext& context, const OutputFetcher& fetcher,
-                                 const Pack& published,
+BaseVersion fetch_published_tree(PackPurpose purpose, const PublisherContext& context,
+                                 const OutputFetcher& fetcher, const Pack& published,
                                  const std::function<BaseVersion(BaseOptions)>& fetch_base) {
   const auto make_options = [&](const std::string& name) {
     return BaseOptions{published, make_content_fetcher(fetcher, {name, published.content->content_id})};
@@ -293,6 +297,11 @@ BaseVersion fetch_published_tree(const PublisherContext& context, const OutputFe
     return fetch_base(make_options(published.content->name));
   } catch (const CommandError& error) {
     if (error.get_code() != ErrorCode::kUntrusted) throw;
+    if (purpose == PackPurpose::kPreview) {
+      throw CommandError(
+          {ErrorCode::kUntrusted, fmt::format("only a publish without --dry-run can read {}: {}",
+                                              published.content->name, error.what())});
+    }
   }
   std::optional<BaseVersion> version;
   run_with_temporary_name(context, *published.content,
@@ -310,7 +319,9 @@ std::optional<PackedSource> match_plain_file(const Manifest& manifest,
   const SourceTree source =
       get_or_throw(read_source_tree(file_system, source_path, count_usable_cpus(), progress));
   if (source.file_hash != manifest.content_hash) return std::nullopt;
-  return PackedSource{summarize_tree(source.files, source.file_hash), manifest.size_bytes};
+  return PackedSource{.summary = summarize_tree(source.files, source.file_hash),
+                      .update_offset = manifest.size_bytes,
+                      .preview = VersionPreview{manifest.size_bytes, manifest.size_bytes}};
 }
 
 /// Returns why `public_key` cannot sign the `published` tree again, or an empty string.
@@ -333,7 +344,21 @@ std::string describe_signing_obstacle(const Pack& published, const PublicKey& pu
                      manifest.name);
 }
 
-std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
+/// Like the repeated publish, it ignores the names that it cannot read.
+VersionPreview preview_published_tree(const BaseVersion& version, std::span<const BaseVersion> bases,
+                                      const TreeArguments& arguments, const OutputFetcher& fetcher,
+                                      const PrivateKey& private_key) {
+  std::vector<VersionDescription> descriptions;
+  std::ranges::transform(bases, std::back_inserter(descriptions), &BaseVersion::describe_version);
+  for (const std::string& name : arguments.component.adopted_names) {
+    if (auto adopted = resolve_base(fetcher, name, private_key).and_then(fetch_version_description))
+      descriptions.push_back(std::move(*adopted));
+  }
+  return preview_tree({version.footer, version.index, version.layout, version.plan.deltas},
+                      version.get_manifest().size_bytes, descriptions);
+}
+
+std::optional<PackedSource> match_published_tree(PackPurpose purpose, const TreeArguments& arguments,
                                                  const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, std::string& warning,
                                                  PackProgress& progress, PublisherOptions& options) {
@@ -351,9 +376,10 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
       arguments.is_embargoed ? manifest.embargo.has_value() : !manifest.is_embargoed();
   if (!warning.empty() || !is_embargo_compatible) return std::nullopt;
   PosixFileSystem file_system(SyncSupport::kOptional);
-  const BaseVersion version = fetch_published_tree(context, fetcher, pack, [&](BaseOptions base_options) {
-    return fetch_version(file_system, temporary_directory, progress, std::move(base_options), 0);
-  });
+  const BaseVersion version =
+      fetch_published_tree(purpose, context, fetcher, pack, [&](BaseOptions base_options) {
+        return fetch_version(file_system, temporary_directory, progress, std::move(base_options), 0);
+      });
   const TreeIndex& index = version.index;
   const std::optional<ComponentStatement>& statement = version.footer.statement;
   if (statement && !arguments.component.agrees_with_statement(*statement)) {
@@ -373,7 +399,8 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
     if (!base_options || base_options->pack.content->is_embargoed()) continue;
     const BaseVersion& base = bases.emplace_back(
         fetch_version(file_system, temporary_directory, progress, *base_options, bases.size() + 1));
-    rollbacks.add_missing_deltas(make_delta_version(source), version, base);
+    if (purpose == PackPurpose::kPublish)
+      rollbacks.add_missing_deltas(make_delta_version(source), version, base);
   }
   options.format = ContentFormat::kTree;
   options.precomputed_manifest = manifest;
@@ -381,14 +408,19 @@ std::optional<PackedSource> match_published_tree(const TreeArguments& arguments,
   if (manifest.is_embargoed()) options.embargo_salt = manifest.embargo->salt;
   continue_publication(manifest, options);
   options.is_alias = true;
-  options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
-  return PackedSource{
+  PackedSource packed{
       .summary = summarize_tree(index.files, index.file_hash),
       .update_offset = version.footer.update_offset,
       .alias_contents = list_referenced_contents(version.layout, version.plan.referenced_ranges),
       .rollbacks = rollbacks.take_deltas(),
       .lineage = describe_lineage(index, version.get_pack().key, bases),
       .statement = statement};
+  if (purpose == PackPurpose::kPreview) {
+    packed.preview = preview_published_tree(version, bases, arguments, fetcher, options.private_key);
+    packed.preview->excluded_paths = source.excluded_paths;
+  }
+  options.repair_source = make_repair_source(std::move(source), version.layout, arguments);
+  return packed;
 }
 
 template <class Function>
@@ -412,30 +444,47 @@ bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& 
          std::filesystem::is_directory(source_path, error);
 }
 
-PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                         const PublisherContext& context, PublisherOptions& options) {
+PackedSource pack_source(PackPurpose purpose, const TreeArguments& arguments,
+                         const std::filesystem::path& temporary_directory, const PublisherContext& context,
+                         PublisherOptions& options) {
   return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(PackPurpose::kPublish, arguments, temporary_directory, context.copy_without_handlers(),
-                      progress, options);
+    return run_packer(purpose, arguments, temporary_directory, context.copy_without_handlers(), progress,
+                      options);
   });
 }
 
-PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                            const PublisherContext& context, PublisherOptions options,
-                            const std::optional<PackedSource>& kept_tree) {
-  return run_with_pack_progress(context, [&](PackProgress& progress) {
-    return run_packer(PackPurpose::kPreview, arguments, temporary_directory, context.copy_without_handlers(),
-                      progress, options, kept_tree);
+std::optional<ComponentStatement> fetch_recorded_statement(const TreeArguments& arguments,
+                                                           const std::filesystem::path& temporary_directory,
+                                                           const PublisherContext& context,
+                                                           const PublisherOptions& options) {
+  const auto published = read_name(context, options.name).find_manifest({options.name});
+  if (!published) return std::nullopt;
+  const RecordLocation location =
+      locate_statement_record({published, find_release_key(*published, options.private_key)});
+  const std::filesystem::path path = temporary_directory / "statement";
+  PosixFileSystem file_system(SyncSupport::kOptional);
+  const Result<Bytes> bytes = run_with_pack_progress(context, [&](PackProgress& progress) {
+    return make_base_fetcher(arguments, options, progress)
+        .fetch_content(location.name,
+                       [&](Executor& executor) { return open_file_output(file_system, executor, path); })
+        .and_then([&](const auto& /*manifest*/) { return file_system.read_text_file(path); })
+        .and_then([&](const std::string& frame) {
+          return decode_frame({frame.begin(), frame.end()}, location.key);
+        });
   });
+  if (!bytes) return std::nullopt;
+  ByteReader reader(*bytes);
+  ComponentStatement statement = read_component_statement(reader);
+  return reader.is_valid() ? std::optional(std::move(statement)) : std::nullopt;
 }
 
-std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+std::optional<PackedSource> reuse_published_tree(PackPurpose purpose, const TreeArguments& arguments,
                                                  const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, PublisherOptions& options) {
   std::string warning;
   auto tree = run_with_pack_progress(context, [&](PackProgress& progress) {
-    return match_published_tree(arguments, temporary_directory, context.copy_without_handlers(), warning,
-                                progress, options);
+    return match_published_tree(purpose, arguments, temporary_directory, context.copy_without_handlers(),
+                                warning, progress, options);
   });
   if (!warning.empty()) context.handle_warning(warning);
   return tree;

@@ -1,6 +1,7 @@
 // The first half of the publish of a tree: it fetches the base versions, and packs the source.
 #pragma once
 
+#include "content/trust_store.hpp"
 #include "origin_client/publisher_node.hpp"
 #include "packer/component_arguments.hpp"
 #include "packer/update_preview.hpp"
@@ -17,7 +18,16 @@ struct TreeArguments {
   bool is_embargoed = false;
   ComponentArguments component;
   std::vector<std::string> excluded_patterns;
+
+  /// The operations load it from `trust_specifications` once, because a file can be a pipe.
+  TrustStore trust_store;
+
+  /// Replaces the statement that `component` gives. See fetch_recorded_statement().
+  std::optional<ComponentStatement> recorded_statement;
 };
+
+/// A preview changes no name and packs no rollback, and its PackedSource has a `preview`.
+enum class PackPurpose : uint8_t { kPublish, kPreview };
 
 /// A rollback delta in the temporary directory.
 struct PackedRollback {
@@ -45,21 +55,23 @@ struct PackedSource {
 bool needs_packing(const TreeArguments& arguments, const std::filesystem::path& source_path);
 
 /// Packs `options.source_path` into `temporary_directory`, and makes `options` publish the result.
-PackedSource pack_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                         const PublisherContext& context, PublisherOptions& options);
-
-/// Like pack_source(), but it changes no name and packs no rollback. The result has a preview, for which the
-/// statement of `kept_tree` counts if that is set.
-PackedSource preview_source(const TreeArguments& arguments, const std::filesystem::path& temporary_directory,
-                            const PublisherContext& context, PublisherOptions options,
-                            const std::optional<PackedSource>& kept_tree);
+PackedSource pack_source(PackPurpose purpose, const TreeArguments& arguments,
+                         const std::filesystem::path& temporary_directory, const PublisherContext& context,
+                         PublisherOptions& options);
 
 /// If `options.name` is published with the files of `options.source_path`, makes `options` sign
 /// that content again without an upload, and packs the deltas that its public `base_names` lack. Otherwise it
 /// returns no value.
-std::optional<PackedSource> reuse_published_tree(const TreeArguments& arguments,
+std::optional<PackedSource> reuse_published_tree(PackPurpose purpose, const TreeArguments& arguments,
                                                  const std::filesystem::path& temporary_directory,
                                                  const PublisherContext& context, PublisherOptions& options);
+
+/// Returns the statement with which `options.name` was published, if it has a record of it. With that, the
+/// packer reproduces a version whose index is damaged, and whose adopted names are unpublished.
+std::optional<ComponentStatement> fetch_recorded_statement(const TreeArguments& arguments,
+                                                           const std::filesystem::path& temporary_directory,
+                                                           const PublisherContext& context,
+                                                           const PublisherOptions& options);
 
 /// Packs the deltas between the published version `options.name` and a public one, which it reads from the
 /// origins. The result has only its rollbacks and its lineage.

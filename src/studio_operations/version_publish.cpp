@@ -215,82 +215,116 @@ void warn_about_tree(const PublisherContext& context, const std::string& name, c
   }
 }
 
-void warn_about_reuse(const PublisherContext& context, const ComponentArguments& component,
-                      const PublisherOptions& options, const PackedSource& tree) {
-  context.handle_warning(fmt::format(
-      "{} already has these files, so it keeps its content{}", options.name,
-      options.format == ContentFormat::kTree ? "; a public --base only adds deltas from and to it" : ""));
-  if (component.is_stated() && (!tree.statement || !component.adopted_names.empty())) {
-    context.handle_warning(
-        fmt::format("--component and --adopt do not change {}; to apply them, publish it under a new name",
-                    options.name));
-  }
-}
-
-/// Returns the published tree that a publish would keep, and fails like a publish if the name has other
-/// files.
-std::optional<PackedSource> find_kept_tree(const PublisherContext& context, const TreeArguments& arguments,
-                                           PublisherOptions options) {
-  const auto published = read_name(context, options.name).find_manifest({options.name});
-  if (!published) return std::nullopt;
-  // Reading the content of another key can need a temporary name.
-  if (published->publisher_key != derive_public_key(context.private_key)) {
-    context.handle_warning(
-        fmt::format("another key has published {}, so a publish cannot change it", options.name));
-    return std::nullopt;
-  }
-  const TemporaryDirectory directory = create_temporary_directory();
-  auto tree = reuse_published_tree(arguments, directory.get_path(), context, options);
-  if (!tree) {
-    throw CommandError(
-        {ErrorCode::kConflict,
-         fmt::format("{} is already published with other content; choose a new name", options.name)});
-  }
-  warn_about_reuse(context, arguments.component, options, *tree);
-  return tree;
-}
-
 bool is_statement_missing(const TreeArguments& arguments, const std::filesystem::path& source_path) {
   std::error_code error;
   return !arguments.base_names.empty() && !arguments.component.is_stated() &&
          std::filesystem::is_directory(source_path, error);
 }
 
-PublishOutcome publish_source(const PublisherContext& context, const TreeArguments& arguments,
-                              const PublisherOptions& options) {
-  const auto upload_tree = [&](const PublisherOptions& tree_options, const PackedSource& tree,
-                               const TemporaryDirectory& directory) {
-    PublishOutcome outcome = upload_version(context, tree_options, tree);
-    outcome.tree = tree;
-    upload_rollbacks(context, options, outcome, directory.get_path(), "the same command runs again");
-    if (outcome.manifest.is_embargoed() && !tree.rollbacks.empty())
-      remove_deltas_if_cancelled(context.copy_for_cleanup(), outcome.manifest);
-    return outcome;
-  };
+/// The last step of a publish or of its preview. `tree` is null for a plain file. Its other files are in the
+/// temporary directory.
+using UploadStep = std::function<PublishOutcome(const PublisherOptions&, const PackedSource* tree,
+                                                const std::filesystem::path& temporary_directory)>;
+
+PublishOutcome upload_new_tree(PackPurpose purpose, const PublisherContext& context,
+                               const TreeArguments& arguments, PublisherOptions options,
+                               const UploadStep& upload) {
+  const TemporaryDirectory directory = create_temporary_directory();
+  const PackedSource tree = pack_source(purpose, arguments, directory.get_path(), context, options);
+  warn_about_tree(context, options.name, tree);
+  return upload(options, &tree, directory.get_path());
+}
+
+/// Returns no value unless `options.name` is published with the same files.
+std::optional<PublishOutcome> upload_published_tree(PackPurpose purpose, const PublisherContext& context,
+                                                    TreeArguments arguments, const PublisherOptions& options,
+                                                    const UploadStep& upload) {
   const ComponentArguments& component = arguments.component;
+  const TemporaryDirectory directory = create_temporary_directory();
+  PublisherOptions tree_options = options;
+  std::optional<PackedSource> tree;
+  try {
+    tree = reuse_published_tree(purpose, arguments, directory.get_path(), context, tree_options);
+  } catch (const CommandError& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    if (!component.adopted_names.empty())
+      arguments.recorded_statement =
+          fetch_recorded_statement(arguments, directory.get_path(), context, options);
+    if (arguments.recorded_statement && component.agrees_with_statement(*arguments.recorded_statement))
+      return upload_new_tree(purpose, context, arguments, options, upload);
+    throw CommandError(
+        {error.get_code(), fmt::format("{}\n  if the index of {} is damaged on all origins, its repair needs "
+                                       "the --base and --adopt names of its first publish; without those, "
+                                       "publish the files under a new name",
+                                       error.what(), options.name)});
+  }
+  if (!tree) return std::nullopt;
+  context.handle_warning(fmt::format("{} already has these files, so it keeps its content{}", options.name,
+                                     tree_options.format == ContentFormat::kTree
+                                         ? "; a public --base only adds deltas from and to it"
+                                         : ""));
+  if (component.is_stated() && (!tree->statement || !component.adopted_names.empty())) {
+    context.handle_warning(
+        fmt::format("--component and --adopt do not change {}; to apply them, publish it under a new name",
+                    options.name));
+  }
+  return upload(tree_options, &*tree, directory.get_path());
+}
+
+PublishOutcome publish_source(PackPurpose purpose, const PublisherContext& context, TreeArguments arguments,
+                              const PublisherOptions& options, const UploadStep& upload) {
+  arguments.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
   // A repeated publish needs no statement, because it keeps its content.
   const bool lacks_statement = is_statement_missing(arguments, options.source_path);
   try {
     if (lacks_statement) throw CommandError(make_missing_component_error(arguments.base_names.front()));
-    if (!needs_packing(arguments, options.source_path)) return upload_version(context, options);
-    const TemporaryDirectory directory = create_temporary_directory();
-    PublisherOptions tree_options = options;
-    const PackedSource tree = pack_source(arguments, directory.get_path(), context, tree_options);
-    warn_about_tree(context, options.name, tree);
-    return upload_tree(tree_options, tree, directory);
+    if (!needs_packing(arguments, options.source_path)) return upload(options, nullptr, {});
+    return upload_new_tree(purpose, context, arguments, options, upload);
   } catch (const CommandError& error) {
     // Without the original bases, the packer cannot reproduce a published content from the same files.
     const ErrorCode code = error.get_code();
-    const bool may_lack_base = (!arguments.base_names.empty() || !component.adopted_names.empty()) &&
-                               (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
+    const bool may_lack_base =
+        (!arguments.base_names.empty() || !arguments.component.adopted_names.empty()) &&
+        (code == ErrorCode::kNotFound || code == ErrorCode::kUntrusted);
     if (!may_lack_base && !lacks_statement && code != ErrorCode::kConflict) throw;
-    const TemporaryDirectory directory = create_temporary_directory();
-    PublisherOptions tree_options = options;
-    const auto tree = reuse_published_tree(arguments, directory.get_path(), context, tree_options);
-    if (!tree) throw;
-    warn_about_reuse(context, component, tree_options, *tree);
-    return upload_tree(tree_options, *tree, directory);
+    std::optional<PublishOutcome> outcome =
+        upload_published_tree(purpose, context, arguments, options, upload);
+    if (!outcome) throw;
+    return std::move(*outcome);
   }
+}
+
+/// Fails as the vote would if the name is a channel, or has another content than `options.source_path`.
+void check_name_available(const PublisherContext& context, const PublisherOptions& options) {
+  const RecordSet records = read_name(context, options.name);
+  if (records.find_channel_pointer() != nullptr)
+    throw CommandError(
+        {ErrorCode::kConflict, fmt::format("cannot publish {}: it is a channel", options.name)});
+  const auto published = records.find_manifest({options.name});
+  if (!published || options.is_alias) return;
+  const auto file =
+      get_or_throw(PosixFileSystem(SyncSupport::kOptional).open_file(options.source_path, OpenMode::kRead));
+  Sha256 hash;
+  Bytes buffer(kGenerationBytes);
+  uint64_t offset = 0;
+  while (const size_t read_bytes = get_or_throw(file->read_at(offset, buffer))) {
+    hash.add_bytes(ByteSpan(buffer).first(read_bytes));
+    offset += read_bytes;
+    std::ignore = context.report_progress({"hashing", offset, published->size_bytes});
+    context.check_cancellation();
+  }
+  if (hash.finish_digest() == published->content_hash) return;
+  throw CommandError(
+      {ErrorCode::kConflict,
+       fmt::format("cannot publish {}: it is already published with different content", options.name)});
+}
+
+PackedSource preview_plain_file(const std::filesystem::path& path) {
+  const uint64_t size_bytes = get_or_throw(PosixFileSystem(SyncSupport::kOptional)
+                                               .open_file(path, OpenMode::kRead)
+                                               .and_then([](const auto& file) { return file->get_status(); }))
+                                  .size_bytes;
+  return {.summary = {size_bytes, 1}, .preview = VersionPreview{size_bytes, size_bytes}};
 }
 
 PublisherOptions make_publisher_options(const PublisherContext& context, const std::string& name,
@@ -321,22 +355,15 @@ PublisherOptions make_request_options(const PublisherContext& context, const Pub
 }  // namespace
 
 PackedSource preview_version(const PublisherContext& context, const PublishRequest& request) {
-  const PublisherOptions options = make_request_options(context, request);
-  if (!needs_packing(request.tree, options.source_path)) {
-    const uint64_t size_bytes =
-        get_or_throw(PosixFileSystem(SyncSupport::kOptional)
-                         .open_file(options.source_path, OpenMode::kRead)
-                         .and_then([](const auto& file) { return file->get_status(); }))
-            .size_bytes;
-    return {.summary = {size_bytes, 1}, .preview = VersionPreview{size_bytes, size_bytes}};
-  }
-  const std::optional<PackedSource> kept_tree = find_kept_tree(context, request.tree, options);
-  if (!kept_tree && is_statement_missing(request.tree, options.source_path))
-    throw CommandError(make_missing_component_error(request.tree.base_names.front()));
-  const TemporaryDirectory directory = create_temporary_directory();
-  PackedSource tree = preview_source(request.tree, directory.get_path(), context, options, kept_tree);
-  warn_about_tree(context, options.name, tree);
-  return tree;
+  const auto check_upload = [&](const PublisherOptions& options, const PackedSource* tree,
+                                const std::filesystem::path& /*temporary_directory*/) {
+    PublishOutcome outcome{.tree = tree != nullptr ? *tree : preview_plain_file(options.source_path)};
+    check_name_available(context, options);
+    return outcome;
+  };
+  return publish_source(PackPurpose::kPreview, context, request.tree, make_request_options(context, request),
+                        check_upload)
+      .tree.value_or(PackedSource());
 }
 
 void connect_versions(const PublisherContext& context, const Manifest& base, const Manifest& version) {
@@ -366,7 +393,17 @@ void record_bases(const PublisherContext& context, const Manifest& version, std:
 
 PublishOutcome publish_version(const PublisherContext& context, const PublishRequest& request) {
   const PublisherOptions options = make_request_options(context, request);
-  PublishOutcome outcome = publish_source(context, request.tree, options);
+  const auto upload = [&](const PublisherOptions& upload_options, const PackedSource* tree,
+                          const std::filesystem::path& temporary_directory) {
+    if (tree == nullptr) return upload_version(context, upload_options);
+    PublishOutcome outcome = upload_version(context, upload_options, *tree);
+    outcome.tree = *tree;
+    upload_rollbacks(context, options, outcome, temporary_directory, "the same command runs again");
+    if (outcome.manifest.is_embargoed() && !tree->rollbacks.empty())
+      remove_deltas_if_cancelled(context.copy_for_cleanup(), outcome.manifest);
+    return outcome;
+  };
+  PublishOutcome outcome = publish_source(PackPurpose::kPublish, context, request.tree, options, upload);
   if (!request.tree.base_names.empty())
     outcome.update_bytes = outcome.manifest.size_bytes - outcome.tree->update_offset;
   return outcome;

@@ -34,11 +34,18 @@ VersionLineage describe_lineage(const TreeIndex& index, const std::optional<Rele
 std::map<std::string, Bytes> make_waypoint_records(const PublisherContext& context, const Manifest& version,
                                                    const VersionLineage& lineage) {
   std::map<std::string, Bytes> records;
+  const Pack pack{std::make_shared<const Manifest>(version), lineage.key};
+  if (lineage.recorded_statement) {
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    write_component_statement(writer, *lineage.recorded_statement);
+    const RecordLocation location = locate_statement_record(pack);
+    records.emplace(location.name, encode_frame(bytes, 1, location.key));
+  }
   if (lineage.bases.empty()) return records;
   const auto add_record = [&](const RecordLocation& location, const std::vector<Waypoint>& waypoints) {
     records.try_emplace(location.name, encode_waypoint_record(location, waypoints));
   };
-  const Pack pack{std::make_shared<const Manifest>(version), lineage.key};
   std::vector<Waypoint> bases;
   std::set<ContentId> reached_ids{version.content_id};
   for (const auto& [base, fingerprint] : lineage.bases) {

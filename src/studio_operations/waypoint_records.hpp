@@ -17,6 +17,9 @@ struct VersionLineage {
   VersionIdentity identity;
   std::optional<ReleaseKey> key;
   std::vector<PublicBase> bases;  ///< Those with a delta.
+
+  /// Set for a version with --adopt, whose statement cannot be derived once an adopted name is unpublished.
+  std::optional<ComponentStatement> recorded_statement;
 };
 
 Waypoint make_waypoint(const BaseVersion& base);

@@ -32,6 +32,11 @@ RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdenti
   return locate_private_record(target, "files-", fingerprint);
 }
 
+RecordLocation locate_statement_record(const Pack& version) {
+  // Release 0.5.0 would take a new form of name for a version. No installation has this fingerprint.
+  return locate_fingerprint_record(version, identify_directory_version(as_byte_span("rankcast statement")));
+}
+
 RecordLocation locate_successor_marker(const Pack& target) {
   return {get_record_name(target, kMarkerComponent)};
 }

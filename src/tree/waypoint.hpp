@@ -31,6 +31,9 @@ bool is_bases_record(std::string_view internal_name);
 /// The record has the successor of `target` whose installation has `fingerprint`.
 RecordLocation locate_fingerprint_record(const Pack& target, const VersionIdentity& fingerprint);
 
+/// The record has the statement of `version`, and no waypoints. Only a repair by its publisher reads it.
+RecordLocation locate_statement_record(const Pack& version);
+
 /// The record is empty. Consoles of release 968c958 look for a rollback delta to the plain file `target` only
 /// if it exists.
 RecordLocation locate_successor_marker(const Pack& target);

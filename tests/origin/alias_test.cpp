@@ -55,6 +55,20 @@ class AliasCluster : public OriginCluster {
 
 class AliasTest : public testing::Test, public AliasCluster {};
 
+TEST_F(AliasTest, AliasesDoNotCountTowardsTheLimitOfPublishes) {
+  std::vector<TestPublisher*> publishers;
+  for (int index = 0; index < 270; ++index) {
+    TestPublisher& publisher = add_alias_publisher(fmt::format("/alias-{}", index), {{1, 2}});
+    publisher.options.defers_vote = true;  // Keeps its sessions open.
+    publishers.push_back(&start_publisher(publisher));
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::all_of(publishers,
+                               [](const auto* publisher) { return publisher->node->is_vote_deferred(); });
+  }));
+  EXPECT_THAT(publish_content(make_content(1000, 2), {0, 1, 2}, "/other"), is_success());
+}
+
 TEST_F(AliasTest, EachUnpublishErasesWhatNoOtherNameHas) {
   ASSERT_THAT(publish_alias("/second", {{2, 4}}), is_success());
   EXPECT_THAT(fetch_content({0}, alias.name), has_error(ErrorCode::kNotFound, ""));
