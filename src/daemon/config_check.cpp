@@ -7,7 +7,6 @@
 #include "admin/status_format.hpp"
 #include "cli/output.hpp"
 #include "config/units.hpp"
-#include "daemon/daemon_config.hpp"
 #include "daemon/memory_limits.hpp"
 #include "io/posix_file_system.hpp"
 #include "runtime/address_resolution.hpp"
@@ -87,15 +86,25 @@ json describe_origin_settings(const OriginOptions& options) {
 
 }  // namespace
 
+Result<DaemonConfig> load_checked_config(Role role, const DaemonArguments& arguments,
+                                         const DaemonConfig* running) {
+  Result<DaemonConfig> config = load_daemon_config(role, arguments, running);
+  RANKCAST_RETURN_IF_ERROR(config);
+  for (const auto& [key, path] : list_directories(role, *config))
+    RANKCAST_RETURN_IF_ERROR(check_directory(key, path));
+  return config;
+}
+
 Result<> check_daemon_config(Role role, const DaemonArguments& arguments) {
-  const Result<DaemonConfig> config = load_daemon_config(role, arguments);
+  const Result<DaemonConfig> config = load_checked_config(role, arguments, nullptr);
   RANKCAST_RETURN_IF_ERROR(config);
   json settings = role == Role::kRouter ? describe_router_settings(config->router)
                                         : describe_origin_settings(config->origin);
-  for (const auto& [key, path] : list_directories(role, *config)) {
-    RANKCAST_RETURN_IF_ERROR(check_directory(key, path));
-    settings[key] = path.native();
-  }
+  for (const auto& [key, path] : list_directories(role, *config)) settings[key] = path.native();
+  if (config->reserved_cache_bytes > 0) settings["reserve_cache_bytes"] = config->reserved_cache_bytes;
+  if (config->reserved_cache_bytes > config->router.cache_size_bytes)
+    spdlog::warn("reserve-cache: it exceeds the cache-size of {}",
+                 format_size(config->router.cache_size_bytes));
   warn_about_addresses(*config);
   const NodeCertificate& certificate = config->identity->get_certificate();
   settings.update({{"listen", config->socket.local_address.to_string()},

@@ -2,9 +2,14 @@
 // running.
 #pragma once
 
-#include "daemon/settings.hpp"
+#include "daemon/daemon_config.hpp"
 
 namespace rankcast {
+
+/// Like load_daemon_config(), but it also fails if a directory is unusable. The check and a reload both call
+/// it, so that they agree.
+Result<DaemonConfig> load_checked_config(Role role, const DaemonArguments& arguments,
+                                         const DaemonConfig* running);
 
 /// Fails as a start would if a setting, a key file or a directory is unusable. Logs a warning for what can be
 /// temporary or intended, and prints the effective settings.

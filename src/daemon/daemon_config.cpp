@@ -300,13 +300,35 @@ std::vector<std::string> list_texts(const Settings& settings, const std::string&
   return texts;
 }
 
+/// Replaces each address setting that `running` has too with the result of its lookup.
+Settings reuse_resolved_addresses(Settings settings, const DaemonConfig& running) {
+  const auto reuse_addresses = [&](const std::string& key,
+                                   std::initializer_list<std::optional<SocketAddress>> addresses) {
+    const std::vector<std::string> texts = list_texts(settings, key);
+    if (texts.empty() || texts != list_texts(running.settings, key)) return;
+    std::vector<SettingValue>& values = settings.at(key);
+    const std::string location = std::exchange(values, {}).front().location;
+    for (const std::optional<SocketAddress>& address : addresses) {
+      if (address) values.push_back({.text = address->to_string(), .location = location});
+    }
+  };
+  const DiscoveryOptions& discovery = running.router.discovery;
+  reuse_addresses("listen", {running.socket.local_address});
+  reuse_addresses("admin", {running.admin_address});
+  reuse_addresses("public-address", {discovery.public_address, discovery.second_address});
+  return settings;
+}
+
 }  // namespace
 
-Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments) {
+Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments,
+                                        const DaemonConfig* running) {
   const Result<Settings> settings = load_settings(role, arguments);
   RANKCAST_RETURN_IF_ERROR(settings);
   DaemonConfig config{.settings = *settings};
-  SettingsReader reader(*settings);
+  const Settings effective_settings =
+      running == nullptr ? *settings : reuse_resolved_addresses(*settings, *running);
+  SettingsReader reader(effective_settings);
   read_common_settings(reader, config);
   read_identity(reader, role, config.identity);
   if (role == Role::kRouter) {

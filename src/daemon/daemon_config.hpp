@@ -37,7 +37,9 @@ struct DaemonConfig {
 
 /// Reads the configuration file and the key files. Errors name the option, or the file, line and key.
 /// A failed DNS lookup is kUnavailable, and all others are kInvalidArgument.
-Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments);
+/// An address whose setting equals that of `running` is not looked up again.
+Result<DaemonConfig> load_daemon_config(Role role, const DaemonArguments& arguments,
+                                        const DaemonConfig* running = nullptr);
 
 /// Returns the keys whose values differ and take effect only after a restart.
 std::vector<std::string> list_keys_needing_restart(const DaemonConfig& running, const DaemonConfig& reloaded);

@@ -81,7 +81,7 @@ class Daemon final : private AdminSource {
 
   /// Applies all reloadable settings or none.
   void reload_config(const DaemonArguments& arguments) {
-    const Result<DaemonConfig> config = load_daemon_config(role_, arguments);
+    const Result<DaemonConfig> config = load_checked_config(role_, arguments, &initial_config_);
     is_last_reload_successful_ = config.has_value();
     if (!config) {
       spdlog::error("reload failed, keeping the previous configuration: {}", config.error().message);

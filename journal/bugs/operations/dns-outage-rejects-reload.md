@@ -1,9 +1,11 @@
-# A DNS outage rejects a valid reload
+# A DNS outage rejected a reload
 
-Found by an independent model tester, on real processes. It is open.
+Found by an independent model tester, with real processes.
 
-**Symptom.** A router's `public-address` is a DNS name, which does not resolve during a SIGHUP. The router logs a failed reload, and keeps serving the names of the removed publisher key.
+**Symptom.** A removed publisher key stayed trusted if the unchanged `public-address` did not resolve.
 
-**Cause.** `reload_config` loads the whole configuration, which resolves `public-address`, `listen` and `admin`, although a reload applies none of them.
+**Cause.** A reload looked up addresses that it never applies.
 
-**Test.** The case `dns_outage_rejects_reload`, which is expected to fail, and passes with `CONTROL=1`.
+**Fix.** An unchanged `listen`, `admin` or `public-address` keeps the address of the start. `--check` still looks them up, because it predicts a start.
+
+**Tests.** The case `dns_outage_rejects_reload`.

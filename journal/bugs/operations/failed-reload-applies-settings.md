@@ -1,10 +1,11 @@
-# A reload that fails has applied its settings
+# A reload that failed had applied its settings
 
-Found by an independent model tester, on real processes. It is open.
+Found by an independent model tester, with real processes.
 
-**Symptom.** A configuration has a new `trust`, and a `disk-cache` that is a dangling link. The unit's `ExecReload` exits 6, but the daemon has applied `trust`.
-`rankcast_config_last_reload_successful` stays 1, so no alert shows that a restart would fail.
+**Symptom.** With an unusable `disk-cache`, `systemctl reload` exited 6, but the new `trust` was in effect and no alert fired.
 
-**Cause.** Only `--check` calls `check_directory`. `reload_config` does not.
+**Cause.** Only `--check` checked the directories.
 
-**Test.** The case `failed_reload_applies_settings`, which is expected to fail, and passes with `CONTROL=1`.
+**Fix.** Both call `load_checked_config`.
+
+**Tests.** The case `failed_reload_applies_settings`.

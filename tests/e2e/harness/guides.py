@@ -46,7 +46,7 @@ def open_fleet_guide(network, routers, release_guide):
 
 def upgrade_fleet(network, routers, guide):
     (network.directory / "fleet.txt").write_text(
-        "".join(f"{name} {daemon.address} {daemon.admin_address}\n" for name, daemon in routers.items()))
+        "\r\n".join(f"{name} {daemon.address} {daemon.admin_address}" for name, daemon in routers.items()))
     # The mock asks this process to restart the router, and waits until it has stopped.
     mock_ssh = 'ssh() { touch "$2.request"; while [ -e "$2.request" ]; do sleep 0.05; done; }\n'
     upgrade = network.start_process(*guide.make_command(mock_ssh + guide.steps.pop("Upgrading")))
