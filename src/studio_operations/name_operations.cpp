@@ -180,6 +180,12 @@ void check_broken_channels(const PublisherContext& context, const ContentReferen
                            const RecordSet& records, std::set<std::string> channel_names,
                            LiveChannelPolicy policy) {
   const auto manifest = records.find_manifest(reference);
+  if (channel_names.size() >= kMaxReportedChannels) {
+    context.handle_warning(
+        fmt::format("an origin reports only {} channels of {}; further ones can point to it, or have a "
+                    "switch to it that an unpublish cancels",
+                    kMaxReportedChannels, reference.name));
+  }
   if (channel_names.erase(reference.name) > 0) {
     if (const auto target_name = find_scheduled_target(context, reference.name))
       warn_of_cancelled_switch(context, reference.name, *target_name);
@@ -337,6 +343,15 @@ VersionGraph sign_version_names(const PublisherContext& context, const Manifest&
   return graph;
 }
 
+/// Once the manifest has the new key, `embargoes` no longer shows that its aliases have the previous one. A
+/// failure must not prevent the postponement, and sign_version_names() reports it afterwards.
+void sign_own_names_before_postponement(const PublisherContext& context, const Manifest& version) try {
+  const PublisherContext copy = context.copy_for_optional_step();
+  sign_internal_names(copy, list_aliases(copy, get_reference(version)));
+} catch (const CommandError& /*error*/) {
+  context.check_cancellation();
+}
+
 /// Only the clocks of the origins decide, so that a wrong clock of the publisher releases nothing early.
 void wait_for_past_release(const PublisherContext& context, const ContentReference& reference,
                            uint64_t release_time, RecordSet& records) {
@@ -384,7 +399,7 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
   const auto manifest = run_name_change(context, make_target_lookup_request(reference, context.private_key))
                             .records.find_manifest(reference);
   std::optional<uint64_t> signed_time = release_time;
-  // A postponement races with the previous time and reveals nothing, so no other step precedes its vote.
+  // A postponement races with the previous time and reveals nothing, so it lists the catalog after its vote.
   const bool is_postponement =
       manifest->is_embargoed() && release_time > manifest->embargo->release_time.value_or(UINT64_MAX);
   if (manifest->is_embargoed()) check_release_time_age(*manifest, release_time);
@@ -393,6 +408,8 @@ NameChangeOutcome release_name(const PublisherContext& context, const ContentRef
     const VersionGraph graph = sign_version_names(context, *manifest);
     if (signed_time) record_released_bases_or_warn(context, graph, *manifest);
   }
+  if (is_postponement && has_had_other_key(context, *manifest))
+    sign_own_names_before_postponement(context, *manifest);
   // The check holds only for this content.
   NameChangeRequest request =
       make_release_request(get_reference(*manifest), signed_time, context.private_key);
