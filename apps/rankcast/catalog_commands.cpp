@@ -27,7 +27,27 @@ struct CatalogArguments {
   TokenPaths token_paths;
   Duration timeout = 60s;
   bool prints_json = false;
+
+  // All queries of a command share these, because each file can be a pipe.
+  TrustStore trust_store;
+  std::shared_ptr<Credentials> credentials;
 };
+
+/// Reads the files of `arguments`, and replaces each PATH of `fetch` with the addresses of its routers.
+CatalogArguments load_query_arguments(CatalogArguments arguments) try {
+  arguments.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
+  arguments.credentials = load_credentials(arguments.token_paths);
+  for (const std::string& path : std::exchange(arguments.addresses, {})) {
+    std::ranges::copy_if(client::parse_path(path).routers, std::back_inserter(arguments.addresses),
+                         [](const std::string& address) { return address.find("://") == std::string::npos; });
+  }
+  if (arguments.addresses.empty())
+    throw CommandError(
+        {ErrorCode::kInvalidArgument, "--via must name a router or an origin; a mirror answers no query"});
+  return arguments;
+} catch (const client::Exception& error) {
+  throw make_command_error(error.get_status(), error.what());
+}
 
 std::shared_ptr<ProxyClient> make_proxy_client(const CatalogArguments& arguments) {
   return std::make_shared<ProxyClient>(get_or_throw(load_proxy_settings(arguments.proxy)));
@@ -59,8 +79,8 @@ std::vector<OriginEndpoint> resolve_query_endpoints(const CatalogArguments& argu
 std::vector<PublicationInfo> run_query(const CatalogArguments& arguments, const ListingQuery& query) {
   ListingOptions options{
       .faces = make_face_options(Role::kClient), .query = query, .timeout = arguments.timeout};
-  options.trust_store = get_or_throw(load_trust_store(arguments.trust_specifications));
-  options.credentials = load_credentials(arguments.token_paths);
+  options.trust_store = arguments.trust_store;
+  options.credentials = arguments.credentials;
   const auto proxy = make_proxy_client(arguments);
   options.endpoints = resolve_query_endpoints(arguments, proxy->get_settings());
   ListingNode node(options);
@@ -186,10 +206,9 @@ Verification verify_version(const CatalogArguments& arguments, File& file, const
   const auto make_fetcher = [&] {
     const auto proxy = make_proxy_client(arguments);
     return OutputFetcher{.endpoints = resolve_query_endpoints(arguments, proxy->get_settings()),
-                         .trust_store = std::make_shared<TrustStore>(
-                             get_or_throw(load_trust_store(arguments.trust_specifications))),
+                         .trust_store = std::make_shared<TrustStore>(arguments.trust_store),
                          .timeout = arguments.timeout,
-                         .credentials = load_credentials(arguments.token_paths),
+                         .credentials = arguments.credentials,
                          .proxy = proxy};
   };
   return manifest.format == ContentFormat::kTree
@@ -228,7 +247,7 @@ void run_verify(const CatalogArguments& arguments) {
 
 void add_query_options(CLI::App& command, CatalogArguments& arguments) {
   add_repeated_option(command, "--via,--origin", arguments.addresses, "ADDRESS",
-                      "A router or an origin to ask")
+                      "A router or an origin to ask, or a PATH of fetch")
       ->required();
   add_trust_option(command, arguments.trust_specifications);
   add_token_options(command, arguments.token_paths);
@@ -245,7 +264,7 @@ void add_list_command(CLI::App& app) {
   command.add_option("PREFIX", arguments->name, "Only names under this prefix")->capture_default_str();
   add_query_options(command, *arguments);
   command.get_option("--trust")->required(false);
-  command.callback([arguments] { run_list(*arguments); });
+  command.callback([arguments] { run_list(load_query_arguments(*arguments)); });
 }
 
 void add_info_command(CLI::App& app) {
@@ -254,7 +273,7 @@ void add_info_command(CLI::App& app) {
   command.add_option("NAME", arguments->name, "NAME or NAME@CONTENT_ID")->required();
   add_query_options(command, *arguments);
   command.get_option("--trust")->required(false);
-  command.callback([arguments] { run_info(*arguments); });
+  command.callback([arguments] { run_info(load_query_arguments(*arguments)); });
 }
 
 void add_verify_command(CLI::App& app) {
@@ -264,7 +283,7 @@ void add_verify_command(CLI::App& app) {
   command.add_option("PATH", arguments->file_path, "The file or directory to check")->required();
   command.add_option("NAME", arguments->name, "NAME or NAME@CONTENT_ID")->required();
   add_query_options(command, *arguments);
-  command.callback([arguments] { run_verify(*arguments); });
+  command.callback([arguments] { run_verify(load_query_arguments(*arguments)); });
 }
 
 }  // namespace rankcast

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "config/key_files.hpp"
+#include "config/token_file.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
@@ -54,9 +55,10 @@ void add_token_options(CLI::App& command, TokenPaths& paths) {
 std::shared_ptr<Credentials> load_credentials(const TokenPaths& paths) {
   if (paths.token_path.empty()) return nullptr;
   auto credentials = std::make_shared<Credentials>(get_or_throw(load_console_key(paths.console_key_path)));
-  credentials->finish_renewal(get_or_throw(load_token(paths.token_path)));
+  const auto token_file = get_or_throw(TokenFile::open_file(paths.token_path));
+  credentials->finish_renewal(token_file->read_token());
   credentials->set_renewal_handler(
-      [self = credentials.get(), path = paths.token_path] { self->finish_renewal(load_token(path)); });
+      [self = credentials.get(), token_file] { self->finish_renewal(token_file->read_token()); });
   return credentials;
 }
 

@@ -5,6 +5,7 @@
 #include "cli/process.hpp"
 #include "cli/progress_bar.hpp"
 #include "config/key_files.hpp"
+#include "config/token_file.hpp"
 #include "config/units.hpp"
 #include "library/interface_paths.hpp"
 #include "runtime/platform.hpp"
@@ -136,7 +137,6 @@ void add_client_options(CLI::App& command, ClientArguments& arguments) {
 
 client::Options make_client_options(const ClientArguments& arguments) try {
   client::Options options{.name = arguments.name,
-                          .trusted_key_files = arguments.trusted_key_files,
                           .timeout = arguments.timeout,
                           .state_directory = arguments.state_directory,
                           .proxy = arguments.proxy};
@@ -144,14 +144,17 @@ client::Options make_client_options(const ClientArguments& arguments) try {
   for (client::Path& path : options.paths) {
     if (path.router_cache_path.empty()) path.router_cache_path = get_default_router_cache_path();
   }
+  for (const std::string& specification : arguments.trusted_key_files) {
+    const TrustedKeyText key = get_or_throw(read_trusted_key(specification));
+    options.trusted_keys.push_back({key.pem, key.name_prefix});
+  }
   if (const std::string& path = arguments.token_paths.token_path; !path.empty()) {
-    // A wrong file is an invalid argument, and not a refusal. A pipe can be read only once.
-    const auto first_token = std::make_shared<std::optional<Token>>(get_or_throw(load_token(path)));
+    // A wrong file is an invalid argument, and not a refusal.
+    const auto token_file = get_or_throw(TokenFile::open_file(path));
     options.console_key =
         format_console_key(get_or_throw(load_console_key(arguments.token_paths.console_key_path)));
-    options.get_token = [path, first_token](const std::string& /*console_public_key*/) {
-      const std::optional<Token> token = std::exchange(*first_token, std::nullopt);
-      return format_token_text(token ? *token : get_or_throw(load_token(path)));
+    options.get_token = [token_file](const std::string& /*console_public_key*/) {
+      return format_token_text(get_or_throw(token_file->read_token()));
     };
   }
   if (arguments.deadline > 0s) options.deadline = arguments.deadline;

@@ -34,12 +34,16 @@ void add_tree_options(CLI::App& command, TreeArguments& arguments) {
 }
 
 void add_component_options(CLI::App& command, ComponentArguments& arguments) {
+  // ComponentArguments takes an empty label for an absent one.
+  const auto check_label = [](const std::string& label) { return label.empty() ? "the label is empty" : ""; };
   command.add_option("--product", arguments.product, "The product to which the directory belongs")
-      ->type_name("LABEL");
+      ->type_name("LABEL")
+      ->check(check_label);
   command
       .add_option("--component", arguments.component,
                   "Its part of the product; it replaces other versions of that part")
-      ->type_name("LABEL");
+      ->type_name("LABEL")
+      ->check(check_label);
   add_repeated_option(command, "--adopt", arguments.adopted_names, "NAME",
                       "An earlier version of the component that has no statement");
   command

@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/rollout_format.hpp"
+#include "apps/rankcast/publisher_support.hpp"
 #include "apps/rankcast/survey_support.hpp"
 #include "cli/output.hpp"
-#include "config/address_probe.hpp"
 #include "content/name.hpp"
 
 namespace rankcast {
@@ -27,8 +27,8 @@ void run_rollout(const RolloutArguments& arguments) {
                         .name = to_string(get_or_throw(parse_content_reference(arguments.name))),
                         .interval = std::max(arguments.watch_interval, kMinWatchInterval),
                         .timeout = arguments.timeout};
-  for (const std::string& address : arguments.addresses)
-    options.addresses.push_back(get_or_throw(resolve_daemon_address(address)));
+  for (const OriginEndpoint& endpoint : resolve_endpoints(arguments.addresses, 1, arguments.timeout))
+    options.addresses.push_back(endpoint.address);
   const bool is_watching = arguments.watch_interval > 0s;
   run_surveys(options, arguments.inventory_path, [&](TimePoint /*now*/, const SurveyResult& result) {
     const auto rollout = std::make_shared<nlohmann::json>(describe_rollout(options.name, result));

@@ -1,5 +1,7 @@
 #include "apps/rankcast/survey_support.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <sstream>
 
 #include "content/name.hpp"
@@ -10,10 +12,15 @@
 namespace rankcast {
 namespace {
 
-/// Returns the label that NodeDescription::get_label() has for the node.
+/// Returns the label that NodeDescription::get_label() has for the node. An address that does not resolve
+/// keeps its text, and so counts as a router that has not answered.
 Result<std::string> parse_inventory_entry(std::string_view text) {
   if (text.find(':') == std::string_view::npos) return parse_node_name(text);
-  return resolve_address(text).map([](const SocketAddress& address) { return address.to_string(); });
+  const Result<SocketAddress> address = resolve_address(text);
+  if (address || address.error().code != ErrorCode::kUnavailable)
+    return address.map(&SocketAddress::to_string);
+  spdlog::warn("--inventory: {}", address.error().message);
+  return std::string(text);
 }
 
 std::vector<std::string> load_inventory(const std::string& path) {

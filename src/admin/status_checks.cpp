@@ -28,7 +28,7 @@ std::map<std::string, NeighborSeries> merge_neighbor_faces(const json& status) {
     next_hops.merge(route.at("next_hops").get<std::set<std::string>>());
   std::map<std::string, NeighborSeries> neighbors;
   for (const json& face : status.at("neighbors")) {
-    if (face.at("role") == to_string(Role::kPublisher)) continue;
+    if (face.at("role") == to_string(Role::kPublisher) || face.at("state") == "this node") continue;
     const bool has_name = face.at("name").is_string() && face.at("name") != kSelfEnrolledName;
     NeighborSeries& series = neighbors[face.at(has_name ? "name" : "address")];
     series.is_next_hop |= next_hops.contains(face.at("address"));

@@ -69,14 +69,24 @@ Result<IdentityPointer> load_publisher_identity(const std::filesystem::path& ide
                                : load_identity(identity_path, Role::kPublisher);
 }
 
-Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
-                         const std::filesystem::path& base_directory) {
+Result<TrustedKeyText> read_trusted_key(std::string_view specification,
+                                        const std::filesystem::path& base_directory) {
   const size_t separator_index = specification.find("=/");
   const Result<std::string> name_prefix = parse_name_prefix(
       separator_index == std::string_view::npos ? "/" : specification.substr(separator_index + 1));
   RANKCAST_RETURN_IF_ERROR(name_prefix);
-  return load_key(base_directory / specification.substr(0, separator_index),
-                  [&](std::string_view text) { return trust_store.add_keys_pem(text, *name_prefix); });
+  return load_key(base_directory / specification.substr(0, separator_index), [&](std::string_view text) {
+    return TrustStore().add_keys_pem(text, *name_prefix).map([&] {
+      return TrustedKeyText{std::string(text), *name_prefix};
+    });
+  });
+}
+
+Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
+                         const std::filesystem::path& base_directory) {
+  return read_trusted_key(specification, base_directory).and_then([&](const TrustedKeyText& key) {
+    return trust_store.add_keys_pem(key.pem, key.name_prefix);
+  });
 }
 
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications) {

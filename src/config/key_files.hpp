@@ -30,6 +30,16 @@ Result<IdentityPointer> load_publisher_identity(const std::filesystem::path& ide
 /// prefix.
 Result<TrustStore> load_trust_store(const std::vector<std::string>& specifications);
 
+struct TrustedKeyText {
+  std::string pem;
+  std::string name_prefix;
+};
+
+/// Reads and validates one such specification, for a caller that needs it more than once. A pipe can be read
+/// only once.
+Result<TrustedKeyText> read_trusted_key(std::string_view specification,
+                                        const std::filesystem::path& base_directory = {});
+
 /// Loads one such specification. A relative FILE is relative to `base_directory`.
 Result<> add_trusted_key(TrustStore& trust_store, std::string_view specification,
                          const std::filesystem::path& base_directory);

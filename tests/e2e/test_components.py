@@ -145,6 +145,12 @@ def test_only_the_installed_channel_rolls_back_with_a_preload(console):
         assert report.get("later_version") == (None if target == expected else f"/game/{expected}")
 
 
+def test_empty_labels_are_refused(network):
+    result = run_rankcast("publish", network.directory, "/game/1", "--product", "", "--component", "",
+                          "--origin", "127.0.0.1:1", "--key", network.keys.private_key, expected_code=2)
+    assert "the label is empty" in result.stderr
+
+
 def test_dry_run_predicts_the_update_and_exclusions_apply(console):
     kept_files = {"game": os.urandom(1_000_000).hex(), "tools/debug": "a file", "docs/tools/x": "x"}
     console.publish_files("/game/1", {**kept_files, "old/map": "map", "config": "1"}, component="game")

@@ -1,9 +1,11 @@
-# One unresolved address fails `rollout`
+# One address that did not resolve ended a rollout
 
-Found by an independent model tester, on real processes. It is open.
+Found by an independent model tester, with real processes.
 
-**Symptom.** With two `--via` options, of which one is a DNS name that does not resolve, `rollout` exits 3. `info` continues with the other address.
+**Symptom.** `rollout` exited 3 although its other `--via` responded.
 
-**Cause.** `run_rollout` throws at the first failed lookup, instead of using `resolve_endpoints`. By the code, one line of `--inventory` does the same.
+**Cause.** It had its own loop of lookups, and so had `--inventory`.
 
-**Test.** The case `rollout_fails_on_one_unresolved_address`, which is expected to fail, and passes with `CONTROL=1`.
+**Fix.** It uses `resolve_endpoints`. An inventory line that does not resolve counts as a router without an answer.
+
+**Tests.** The case `rollout_fails_on_one_unresolved_address`.
