@@ -35,11 +35,12 @@ std::string format_fraction(uint64_t part_bytes, uint64_t total_bytes) {
 
 /// Returns the bytes that the fetch has yet to receive, or 0 while that is unknown. Compression and deltas
 /// make them fewer than the missing bytes of the output, so such an output announces its generations.
-uint64_t estimate_remaining_download(const FetchProgress& progress, std::optional<size_t> announced_count,
-                                     size_t requested_count) {
+uint64_t estimate_remaining_download(const FetchProgress& progress, bool is_file,
+                                     std::optional<size_t> announced_count, size_t requested_count) {
   if (progress.size_bytes <= progress.verified_bytes) return 0;
   const uint64_t missing_bytes = *progress.size_bytes - progress.verified_bytes;
-  if (!announced_count) return progress.verified_bytes > progress.resumed_bytes ? missing_bytes : 0;
+  if (!announced_count)
+    return is_file || progress.verified_bytes > progress.resumed_bytes ? missing_bytes : 0;
   // The announcements cover only the running batch, and the first rounds of a chain verify no byte of the
   // output.
   const uint64_t planned_bytes = progress.download_bytes.value_or(0) - progress.downloaded_bytes;
@@ -451,8 +452,9 @@ TimePoint FetchJob::poll_transfer(TimePoint now) {
   if (const FetchProgress progress = get_progress(); progress.size_bytes) {
     paths_->set_remaining_bytes(*progress.size_bytes -
                                 std::min(*progress.size_bytes, progress.verified_bytes));
-    paths_->set_download_size(received_bytes_,
-                              estimate_remaining_download(progress, announced_count_, requested_count_));
+    const bool is_file = manifest_ && manifest_->format == ContentFormat::kFile;
+    paths_->set_download_size(
+        received_bytes_, estimate_remaining_download(progress, is_file, announced_count_, requested_count_));
   }
   apply_back_pressure();
   const TimePoint path_deadline =

@@ -82,9 +82,10 @@ WorkerLoad ReferralService::measure_load(TimePoint now) {
     const double fraction = to_seconds(quota_time - std::exchange(quota_time_, quota_time)) / interval_s;
     quota_fraction_ = std::lerp(quota_fraction_, fraction, kQuotaSampleWeight);
   }
+  cpu_fraction_ = std::max(to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
+                           std::min(quota_fraction_, 1.0));
   // A thread that another process keeps from running is the limit at a fraction of a core.
-  return {std::max({to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / interval_s,
-                    faces_->get_irreducible_load(), std::min(quota_fraction_, 1.0)}),
+  return {std::max(cpu_fraction_, faces_->get_irreducible_load()),
           8 * static_cast<double>(egress_bytes) / interval_s};
 }
 

@@ -22,6 +22,9 @@ class ReferralService final : private FaceListener {
   /// Call it before FaceTable::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
+  /// Returns the part of a core, or of the CPU quota, that the worker has used in the last sample.
+  [[nodiscard]] double get_cpu_fraction() const { return cpu_fraction_; }
+
  private:
   void handle_face_up(TimePoint now, FaceId face_id) override;
   void handle_face_down(TimePoint now, FaceId face_id) override;
@@ -38,6 +41,7 @@ class ReferralService final : private FaceListener {
   TimePoint next_sample_time_ = TimePoint::min();
   Duration cpu_time_{};
   Duration quota_time_{};
+  double cpu_fraction_ = 0;
   double quota_fraction_ = 0;
   bool was_draining_ = false;
 };

@@ -72,7 +72,8 @@ TimePoint ServingWorker::poll(TimePoint now, DatagramSink& sink) {
     std::visit([&](const auto& alternative) { handle_forwarder_message(now, alternative); }, message);
   }
   return std::min({deadline, interest_pacer_.get_deadline(), get_silence_check_time(),
-                   service_agent_.poll(now), referral_service_.poll(now), overflow_service_.poll(now),
+                   service_agent_.poll(now, referral_service_.get_cpu_fraction()),
+                   referral_service_.poll(now), overflow_service_.poll(now),
                    discovery_agent_ ? discovery_agent_->poll(now, sink) : kNoDeadline,
                    faces_.poll(now, sink)});
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "congestion/path_model.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -10,8 +12,8 @@ constexpr double kSampleSeconds = to_seconds(kPortSampleInterval);
 /// The excess covers errors of the declared rates. It slows the served consoles by as much.
 constexpr double kMinLoad = 1.05;
 
-/// With less demand over the goodput, ordering gains nothing.
-constexpr double kMinCongestedLoad = 1.5;
+/// With less demand over the goodput, ordering gains less than the errors of the declared rates cost.
+constexpr double kMinCongestedLoad = 2;
 
 /// A shorter backlog ends before the order gains anything.
 constexpr double kMinBacklogSeconds = 5;
@@ -29,17 +31,20 @@ constexpr double kMinorDeficitSeconds = 0.1;
 constexpr double kSuccessSeconds = 6;
 constexpr double kMaxSuccessCount = 2;
 
-// Above this deficit, 1.4 times the load has not filled the port, so the capacity follows the lower rate with
-// this delay. At a lower load, the shortfall may be due to overstated link rates. Following it would admit
-// still less, without end.
-constexpr double kSlowPortDeficitSeconds = 0.25;
-constexpr double kCapacityMemorySeconds = 10;
-
-/// Only equal sharing can show a larger fall.
-constexpr double kMinCapacityFraction = 0.9;
-
-/// A higher capacity means that the port has recovered, or that a new console does not cross the bottleneck.
+/// A higher capacity means that the port has recovered, or that it was not the bottleneck.
 constexpr double kMaxCapacityGrowth = 1.2;
+
+// Each interval of an attempt ends with a probe, whose load would exceed that growth.
+constexpr Duration kProbeInterval = 8s;
+constexpr Duration kProbeDuration = 1500ms;
+constexpr double kProbeLoad = 1.25;
+
+// One console that bypasses the bottleneck adds less. The mean goodput shows it with a delay.
+constexpr double kMaxBypassGrowth = 1.07;
+constexpr Duration kBypassDelay = 3 * kPortSampleInterval;
+
+/// Below this fraction of its capacity, the port limits no console.
+constexpr double kMaxUtilizationWithRoom = 0.9;
 
 /// Even consoles that all share a few links use more of the capacity, so the port has slowed.
 constexpr double kMinUtilization = 1.0 / 3;
@@ -49,6 +54,9 @@ constexpr double kMinUtilization = 1.0 / 3;
 constexpr double kSaturatedCpuLoad = 0.85;
 constexpr double kTargetCpuLoad = 0.95;
 
+/// A worker that mostly waits for its core sends one burst per face and wake-up, so each wait costs goodput.
+constexpr double kStarvedCoreWaitLoad = 0.6;
+
 // A host that stalls varies the goodput under equal sharing too. That noise widens all tolerances, and the
 // load rises instead, because the goodput no longer shows whether the port is full. An attempt cannot measure
 // the noise, so it forgets it slowly.
@@ -57,30 +65,51 @@ constexpr double kOrderedNoiseMemorySeconds = 120;
 constexpr double kMaxNoise = 0.5;
 constexpr double kLoadPerNoise = 3;
 
+/// A goodput that varies with the number of consoles is no noise, but a sign that the port is not full.
+constexpr double kMaxSteadyCountVariation = kRateTolerance / 2;
+
 constexpr Duration kInitialRetryDelay = 8s;
 constexpr int kMaxRetryDoublings = 4;
 
+/// Returns the relative difference between the means of the last two periods.
+double compute_variation(const RateHistory& history) {
+  const double previous_mean = history.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
+  return std::abs(history.get_mean() - previous_mean) / std::max({history.get_mean(), previous_mean, 1.0});
+}
+
 }  // namespace
+
+bool AdmissionController::has_room() const {
+  return goodputs_.get_mean(kSamplesPerPeriod / 2) < kMaxUtilizationWithRoom * get_capacity() &&
+         get_excess_noise() == 0 && !is_cpu_saturated();
+}
 
 double AdmissionController::get_admitted_rate() const {
   // The peak needs two periods to follow a port that has grown.
   const double capacity = std::max(get_capacity(), goodputs_.get_mean(kSamplesPerPeriod / 2));
-  return kMinLoad * std::exp2((deficit_s_ / kMaxDeficitSeconds) + cpu_headroom_.value_or(0)) *
+  return (is_probing_ ? kProbeLoad : 1) * kMinLoad *
+         std::exp2((deficit_s_ / kMaxDeficitSeconds) + cpu_headroom_.value_or(0)) *
          (1 + (kLoadPerNoise * get_excess_noise())) * capacity;
 }
 
 void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
   cpu_loads_.add_sample(sample.cpu_load, 1);
-  const double decay = get_peak_decay();
+  core_wait_loads_.add_sample(sample.core_wait_load, 1);
+  console_counts_.add_sample(static_cast<double>(sample.console_count), 1);
+  if (sample.has_bypass_check) bypass_check_time_ = now;
+  // A goodput that the admission holds down must not lower the capacity.
+  const double decay = is_ordering_ && !is_cpu_saturated() ? 0 : 1;
   goodputs_.add_sample(sample.goodput, decay);
-  send_rates_.add_sample(sample.goodput + sample.loss_rate, decay);
+  // More loss comes from an overloaded link behind the port, and does not fill the port.
+  send_rates_.add_sample(
+      sample.goodput + std::min(sample.loss_rate, kSupportedLoss / (1 - kSupportedLoss) * sample.goodput),
+      decay);
   // Equal sharing would overload the slowed port for seconds.
   if (constexpr size_t kCount = kSamplesPerPeriod / 4;
       is_rate_confirmed() && get_excess_noise() == 0 &&
       goodputs_.get_mean(kCount) < kMinUtilization * get_capacity()) {
     goodputs_.discard_samples(kCount);
     send_rates_ = goodputs_;
-    max_capacity_ = 0;
     deficit_s_ = 0;
   }
   if (is_ordering_ && get_capacity() > 0) {
@@ -95,6 +124,8 @@ void AdmissionController::add_sample(TimePoint now, const PortSample& sample) {
 
 bool AdmissionController::is_cpu_saturated() const { return cpu_loads_.get_mean() > kSaturatedCpuLoad; }
 
+bool AdmissionController::is_starved() const { return core_wait_loads_.get_mean() > kStarvedCoreWaitLoad; }
+
 double AdmissionController::get_excess_noise() const {
   return std::clamp(noise_ - kRateTolerance, 0.0, kMaxNoise);
 }
@@ -102,19 +133,11 @@ double AdmissionController::get_excess_noise() const {
 void AdmissionController::update_noise(bool is_congested) {
   congested_count_ = is_congested ? congested_count_ + 1 : 0;
   // The two periods must not include the start of the crowd or the end of an attempt.
-  if (congested_count_ < 3 * kSamplesPerPeriod) return;
-  const double previous_rate = goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
+  if (congested_count_ < 3 * kSamplesPerPeriod ||
+      compute_variation(console_counts_) > kMaxSteadyCountVariation)
+    return;
   // The tolerances must cover most differences, so the noise is twice their mean.
-  const double variation =
-      std::abs(goodputs_.get_mean() - previous_rate) / std::max(goodputs_.get_mean(), previous_rate);
-  noise_ = std::lerp(noise_, 2 * variation, kSampleSeconds / kNoiseMemorySeconds);
-}
-
-double AdmissionController::get_peak_decay() const {
-  if (!is_ordering_ || is_cpu_saturated()) return 1;
-  return deficit_s_ > kSlowPortDeficitSeconds && get_capacity() > kMinCapacityFraction * max_capacity_
-             ? kSampleSeconds / kCapacityMemorySeconds
-             : 0;
+  noise_ = std::lerp(noise_, 2 * compute_variation(goodputs_), kSampleSeconds / kNoiseMemorySeconds);
 }
 
 void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& sample) {
@@ -128,9 +151,11 @@ void AdmissionController::update_equal_sharing(TimePoint now, const PortSample& 
                                                : goodputs_.get_mean(kSamplesPerPeriod, kSamplesPerPeriod);
   const bool is_steady = is_cpu_saturated() ||
                          std::abs(other_rate - capacity) < (kRateTolerance + get_excess_noise()) * capacity;
-  is_ordering_ = sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && now >= retry_time_;
+  is_ordering_ =
+      sample_count_ >= kSamplesPerPeriod && is_congested && is_steady && !is_starved() && now >= retry_time_;
   if (!is_ordering_) return;
-  min_capacity_ = max_capacity_ = capacity;
+  min_capacity_ = capacity;
+  start_time_ = now;
   is_confirmed_ = false;
   sample_count_ = congested_count_ = 0;
   deficit_s_ = 0;
@@ -158,14 +183,22 @@ void AdmissionController::update_deficit() {
     failure_count_ = std::max(-kMaxSuccessCount, failure_count_ - (kSampleSeconds / kSuccessSeconds));
 }
 
+bool AdmissionController::has_outgrown_capacity(TimePoint now) const {
+  const double tolerance = kLoadPerNoise * get_excess_noise();
+  const bool is_checked =
+      now < bypass_check_time_ + kBypassDelay && now > start_time_ + kProbePeriod && !cpu_headroom_;
+  return goodputs_.get_mean(kSamplesPerPeriod / 2) >= (kMaxCapacityGrowth + tolerance) * min_capacity_ ||
+         (is_checked && goodputs_.get_mean() > (kMaxBypassGrowth + tolerance) * get_capacity());
+}
+
 void AdmissionController::check_attempt(TimePoint now, const PortSample& sample) {
   min_capacity_ = cpu_headroom_ ? INFINITY : std::min(min_capacity_, get_capacity());
-  max_capacity_ = std::max(max_capacity_, get_capacity());
-  const bool has_failed = deficit_s_ > kMaxDeficitSeconds;
-  if (!has_failed && get_admitted_rate() < kMinLoad * sample.demand_rate &&
-      goodputs_.get_mean(kSamplesPerPeriod / 2) <
-          (kMaxCapacityGrowth + (kLoadPerNoise * get_excess_noise())) * min_capacity_)
+  const bool has_failed = deficit_s_ > kMaxDeficitSeconds || is_starved();
+  is_probing_ = false;  // The load of a probe must not count as a lack of demand.
+  if (!has_failed && get_admitted_rate() < kMinLoad * sample.demand_rate && !has_outgrown_capacity(now)) {
+    is_probing_ = (now - start_time_) % kProbeInterval > kProbeInterval - kProbeDuration;
     return;
+  }
   is_ordering_ = false;
   sample_count_ = 0;
   if (has_failed && ++failure_count_ > 0.5)

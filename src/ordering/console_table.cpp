@@ -1,6 +1,5 @@
 #include "ordering/console_table.hpp"
 
-#include <climits>
 #include <ranges>
 #include <set>
 
@@ -18,8 +17,6 @@ constexpr double kMaxOutlierRatio = 4;
 
 constexpr double kMinWeight = 0.01;
 constexpr double kGoodputWeight = 1.0 / kSamplesPerPeriod;
-
-double to_byte_rate(uint64_t rate_bps) { return static_cast<double>(rate_bps) / CHAR_BIT; }
 
 bool has_exceeded_size(const Console& console, const ServiceDemand& demand) {
   return console.delivered_bytes > kMaxSizeRatio * static_cast<double>(demand.total_bytes);
@@ -72,7 +69,8 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
                                          double capacity) {
   for (auto& [fetch_id, console] : consoles_) {
     console.face_count = 0;
-    console.demand_rate = console.goodput = 0;
+    console.demand_rate = console.goodput = console.max_face_rate = 0;
+    console.equal_goodput.reset();
     console.mean_goodput *= 1 - kGoodputWeight;
   }
   add_new_consoles(reports);
@@ -81,11 +79,13 @@ PortSample ConsoleTable::update_consoles(std::span<const std::vector<FaceReport>
   for (double count = 0; const FaceReport& report : reports | std::views::join) {
     add_report(report, interval_s);
     totals_.cpu_load += (report.cpu_load - totals_.cpu_load) / ++count;
+    totals_.core_wait_load += (report.core_wait_load - totals_.core_wait_load) / count;
   }
   return add_demands(capacity);
 }
 
 void ConsoleTable::add_undeclared_face(const FaceReport& report) {
+  totals_.has_bypass_check |= report.is_measuring_link;
   totals_.demand_rate += report.goodput;
   totals_.link_rate += report.goodput;
   if (report.goodput > 0) undeclared_fetches_.push_back({kUndeclaredGrowth * report.goodput, 1, INFINITY});
@@ -114,6 +114,11 @@ void ConsoleTable::add_report(const FaceReport& report, double interval_s) {
     demand.is_path_idle |= report.demand->is_path_idle;
     demand.remaining_bytes = std::min(demand.remaining_bytes, report.demand->remaining_bytes);
   }
+  if (const double rate = to_byte_rate(report.demand->face_rate_bps); rate >= console.max_face_rate) {
+    console.max_face_rate = rate;
+    console.address = report.address;
+  }
+  if (report.equal_goodput) console.equal_goodput = console.equal_goodput.value_or(0) + *report.equal_goodput;
   console.goodput += report.goodput;
   console.mean_goodput += kGoodputWeight * report.goodput;
   console.delivered_bytes += report.goodput * interval_s;
@@ -149,7 +154,8 @@ PortSample ConsoleTable::add_demands(double capacity) {
   for (Console* console : consoles) {
     totals_.backlogged_rate += console->demand_rate;
     console->demand_rate = std::min(console->demand_rate, max_rate);
-    totals_.demand_rate += console->demand_rate;
+    totals_.demand_rate += std::min(console->demand_rate, console->shown.limit);
+    totals_.has_bypass_check |= console->needs_check && console->needs_bypass_check && console->is_served();
     totals_.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);
   }
   return totals_;

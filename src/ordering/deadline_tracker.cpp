@@ -8,8 +8,26 @@ namespace {
 /// Equal shares differ by less than this factor, except in the first seconds of a face.
 constexpr double kShareTolerance = 1.25;
 
+/// The same in those seconds.
+constexpr double kStartShareTolerance = 2;
+
 /// The model's speed corrects a backlog that is down to this fraction of the real one, or up to the inverse.
 constexpr double kMinBacklogRatio = 0.8;
+
+/// Equal sharing gives each link a share, or its own rate if that is lower.
+double compute_share_count(const Console& console, double fair_rate) {
+  const double other_rate = to_byte_rate(console.demand.face_rate_bps) - console.max_face_rate;
+  return 1 + std::clamp(other_rate / fair_rate, 0.0, static_cast<double>(console.face_count - 1));
+}
+
+/// A console that yields to the others crosses their bottleneck after all, unless its own link has slowed.
+void verify_bypass(Console& console) {
+  if (!std::isfinite(console.max_deadline_s) || console.shown.unlimited_count < kSamplesPerPeriod ||
+      kShareTolerance * console.shown.goodputs.get_mean() >= console.bypass_goodput)
+    return;
+  console.max_deadline_s = INFINITY;
+  console.needs_bypass_check = true;
+}
 
 /// A console that has left stays in the model for its lead. Otherwise each finish would advance all
 /// deadlines.
@@ -56,7 +74,10 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
       [](const Console& console) { return console.fetch.remaining_bytes > 0; });
   std::vector<Console*> new_consoles;
   for (auto& [fetch_id, console] : table.get_consoles()) {
-    if (console.face_count == 0 || std::exchange(console.is_in_model, true)) continue;
+    if (console.face_count == 0) continue;
+    verify_bypass(console);
+    console.fetch.share_count = compute_share_count(console, fair_rate_);
+    if (std::exchange(console.is_in_model, true)) continue;
     console.fetch.remaining_bytes += console.get_remaining_bytes();
     new_consoles.push_back(&console);
   }
@@ -82,23 +103,35 @@ void DeadlineTracker::update_deadlines(TimePoint now, double interval_s, double 
 
 // The order follows the start of the fetch, so neither a slow handshake nor a change of router costs a turn.
 void DeadlineTracker::add_to_model(double now_s, Console& console) const {
-  const double rate = std::min(fair_rate_, console.fetch.max_rate);
+  const double rate = console.fetch.get_rate(fair_rate_);
   const double credit_bytes = to_seconds(console.demand.age) * rate;
   console.fetch.remaining_bytes = std::clamp(static_cast<double>(console.demand.total_bytes) - credit_bytes,
                                              0.0, console.fetch.remaining_bytes);
   console.deadline_s = now_s + (console.fetch.remaining_bytes / rate);
+  if (console.equal_goodput)
+    limit_deadline(now_s, bypasses_port(console.equal_goodput) ? *console.equal_goodput : 0, console);
 }
 
-void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) const {
-  for (auto& [fetch_id, console] : table.get_consoles()) {
-    console.max_deadline_s = INFINITY;
-    if (console.mean_goodput <= kShareTolerance * fair_rate_) continue;
-    // A console that is below its own rate may only be yielding to consoles that have just arrived.
-    const bool fills_link = kShareTolerance * console.mean_goodput > console.fetch.max_rate;
-    const double duration_s = kShareTolerance * console.get_remaining_bytes() / console.mean_goodput;
-    console.max_deadline_s = to_seconds(now.time_since_epoch()) + (fills_link ? 0 : duration_s);
-    console.deadline_s = std::min(console.deadline_s, console.max_deadline_s);
-  }
+void DeadlineTracker::limit_deadline(double now_s, double goodput, Console& console) const {
+  console.max_deadline_s = INFINITY;
+  console.needs_bypass_check = false;
+  if (goodput <= kShareTolerance * console.fetch.share_count * equal_share_) return;
+  // A console that is below its own rate may only be yielding to consoles that have just arrived.
+  const bool fills_link = kShareTolerance * goodput > console.fetch.max_rate;
+  console.max_deadline_s =
+      now_s + (fills_link ? 0 : kShareTolerance * console.get_remaining_bytes() / goodput);
+  console.bypass_goodput = goodput;
+  console.deadline_s = std::min(console.deadline_s, console.max_deadline_s);
+}
+
+void DeadlineTracker::record_equal_rates(TimePoint now, ConsoleTable& table) {
+  equal_share_ = fair_rate_;
+  for (auto& [fetch_id, console] : table.get_consoles())
+    limit_deadline(to_seconds(now.time_since_epoch()), console.mean_goodput, console);
+}
+
+bool DeadlineTracker::bypasses_port(std::optional<double> equal_goodput) const {
+  return equal_goodput > kStartShareTolerance * equal_share_;
 }
 
 void DeadlineTracker::reset_model(ConsoleTable& table) {

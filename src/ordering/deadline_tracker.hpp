@@ -13,7 +13,11 @@ class DeadlineTracker {
 
   /// Call it while nobody waits. A console that then exceeds the fair rate does not cross the bottleneck of
   /// the others, so its deadline must keep that rate.
-  void record_equal_rates(TimePoint now, ConsoleTable& table) const;
+  void record_equal_rates(TimePoint now, ConsoleTable& table);
+
+  /// Returns whether a face had so many shares, just before record_equal_rates(), that it cannot cross the
+  /// bottleneck. It is for the faces that had declared nothing at that time.
+  [[nodiscard]] bool bypasses_port(std::optional<double> equal_goodput) const;
 
   /// Discards the model, and the consoles that have no faces.
   static void reset_model(ConsoleTable& table);
@@ -24,7 +28,10 @@ class DeadlineTracker {
  private:
   void add_to_model(double now_s, Console& console) const;
 
+  void limit_deadline(double now_s, double goodput, Console& console) const;
+
   double fair_rate_ = INFINITY;
+  double equal_share_ = INFINITY;  // `fair_rate_` at record_equal_rates().
   TimePoint projection_time_;
 };
 

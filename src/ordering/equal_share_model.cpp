@@ -16,17 +16,18 @@ bool is_finished(const VirtualFetch* fetch) { return fetch->remaining_bytes <= 0
 EqualShareModel::EqualShareModel(std::vector<VirtualFetch*> fetches, double capacity)
     : fetches_(std::move(fetches)), capacity_(capacity) {
   std::erase_if(fetches_, is_finished);
-  std::ranges::stable_sort(fetches_, {}, &VirtualFetch::max_rate);
+  std::ranges::stable_sort(fetches_, {},
+                           [](const VirtualFetch* fetch) { return fetch->max_rate / fetch->share_count; });
 }
 
 double EqualShareModel::compute_fair_rate() const {
   double weight_sum = 0;
-  for (const VirtualFetch* fetch : fetches_) weight_sum += fetch->weight;
+  for (const VirtualFetch* fetch : fetches_) weight_sum += fetch->weight * fetch->share_count;
   double capacity = capacity_;
   for (const VirtualFetch* fetch : fetches_) {
-    if (fetch->max_rate * weight_sum >= capacity) return capacity / weight_sum;
+    if (fetch->max_rate * weight_sum >= capacity * fetch->share_count) return capacity / weight_sum;
     capacity -= fetch->max_rate * fetch->weight;
-    weight_sum -= fetch->weight;
+    weight_sum -= fetch->weight * fetch->share_count;
   }
   return INFINITY;
 }
@@ -35,7 +36,7 @@ void EqualShareModel::advance_time(double duration_s) {
   const double fair_rate = compute_fair_rate();
   for (VirtualFetch* fetch : fetches_) {
     fetch->remaining_bytes =
-        std::max(0.0, fetch->remaining_bytes - (duration_s * std::min(fair_rate, fetch->max_rate)));
+        std::max(0.0, fetch->remaining_bytes - (duration_s * fetch->get_rate(fair_rate)));
   }
   std::erase_if(fetches_, is_finished);
 }
@@ -49,7 +50,7 @@ void EqualShareModel::project_finish_delays() const {
     const double fair_rate = future.compute_fair_rate();
     double step_s = INFINITY;
     for (VirtualFetch* fetch : future.fetches_) {
-      const double duration_s = fetch->remaining_bytes / std::min(fair_rate, fetch->max_rate);
+      const double duration_s = fetch->remaining_bytes / fetch->get_rate(fair_rate);
       fetch->finish_delay_s = elapsed_s + duration_s;
       step_s = std::min(step_s, duration_s);
     }

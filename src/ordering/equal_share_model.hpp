@@ -1,6 +1,7 @@
 // A fluid model of max-min fair sharing of one port. Sizes are content bytes, and rates are bytes per second.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 namespace rankcast {
@@ -11,6 +12,11 @@ struct VirtualFetch {
   double weight = 1;           ///< The part of the fetch that crosses this port. Positive.
   double remaining_bytes = 0;  ///< Infinite if the console has declared no size.
   double finish_delay_s = 0;   ///< The result of EqualShareModel::project_finish_delays().
+  double share_count = 1;      ///< Equal sharing gives each link a share.
+
+  [[nodiscard]] double get_rate(double fair_rate) const {
+    return std::min(share_count * fair_rate, max_rate);
+  }
 };
 
 class EqualShareModel {
@@ -28,7 +34,7 @@ class EqualShareModel {
   void project_finish_delays() const;
 
  private:
-  std::vector<VirtualFetch*> fetches_;  // The unfinished ones, by ascending `max_rate`.
+  std::vector<VirtualFetch*> fetches_;  // The unfinished ones, by ascending `max_rate` per share.
   double capacity_;
 };
 

@@ -4,12 +4,16 @@
 #include <utility>
 
 #include "ordering/service_order.hpp"
+#include "ordering/shown_rates.hpp"
 
 namespace rankcast {
 namespace {
 
 /// The model outlasts a new measurement of the capacity, so that the waiting consoles keep their claims.
 constexpr Duration kModelLifetime = 30s;
+
+/// A start far above its limit would flood a link that other consoles share.
+constexpr double kMaxStartLimitRatio = 1.25;
 
 constexpr double kMaxBacklogBytes = 1e18;
 
@@ -80,22 +84,24 @@ void PortScheduler::start_background_update(TimePoint now) {
 
 FaceGrant PortScheduler::get_grant(const FaceReport& report) const {
   if (policy_ == ServicePolicy::kEqual) return {};
-  FaceGrant grant;
-  const Console* console = status_.is_full ? table_.find_console(report) : nullptr;
-  if (console != nullptr) grant.status = console->status;
+  FaceGrant grant{.is_ordered = status_.is_full};
+  const Console* console = table_.find_console(report);
+  if (status_.is_full && console != nullptr) grant.status = console->status;
   // The limit outlasts the waits, because the last consoles have yet to make up for theirs.
-  if (status_.is_full && grant.status.state != ServiceState::kServed)
+  if (status_.is_full && grant.status.state != ServiceState::kServed &&
+      (report.demand || !deadlines_.bypasses_port(report.equal_goodput)))
     grant.rate_limit = deadlines_.get_fair_rate();
   if (!report.demand) return grant;
   const ServiceDemand& demand = *report.demand;
-  const double free_rate = static_cast<double>(demand.free_rate_bps) / CHAR_BIT;
+  const double free_rate = to_byte_rate(demand.free_rate_bps);
   if (grant.status.state == ServiceState::kServed && console->rate_fraction < 1 && free_rate > 0)
     grant.rate_limit = console->rate_fraction * std::min(free_rate, admission_.get_capacity());
   const double face_fraction =
       static_cast<double>(demand.face_rate_bps + 1) / static_cast<double>(demand.console_rate_bps + 1);
   const double share = status_.is_full ? served_share_ : face_fraction * deadlines_.get_fair_rate();
+  const double limit = console != nullptr ? kMaxStartLimitRatio * console->shown.limit : INFINITY;
   grant.status.start_rate_bps = static_cast<uint64_t>(
-      CHAR_BIT * std::min({free_rate, share, grant.rate_limit, admission_.get_capacity()}));
+      CHAR_BIT * std::min({free_rate, share, limit, grant.rate_limit, admission_.get_capacity()}));
   return grant;
 }
 
@@ -112,6 +118,7 @@ void PortScheduler::update_schedule(TimePoint now) {
   const double interval_s =
       to_seconds(std::min(now - std::exchange(update_time_, now), 2 * kPortSampleInterval));
   const PortSample sample = table_.update_consoles(reports_, interval_s, admission_.get_capacity());
+  measure_consoles();
   const bool was_full = admission_.is_port_full();
   admission_.add_sample(now, stall_filter_.filter_sample(now, sample));
   const double availability = stall_filter_.get_availability();
@@ -134,11 +141,21 @@ void PortScheduler::update_schedule(TimePoint now) {
   publish_status();
 }
 
+void PortScheduler::measure_consoles() {
+  std::vector<Console*> consoles = table_.list_connected_consoles();
+  update_shown_rates(
+      consoles, status_.is_full
+                    ? std::optional<OrderedPort>(
+                          {served_share_, admission_.has_room() && stall_filter_.get_availability() == 1})
+                    : std::nullopt);
+  divide_shared_lines(std::move(consoles), admission_.get_capacity());
+}
+
 void PortScheduler::order_consoles(TimePoint now) {
   status_.fair_rate_bps = std::min(status_.rate_bps, CHAR_BIT * deadlines_.get_fair_rate());
   const double admitted_rate = policy_ == ServicePolicy::kEqual ? INFINITY : admission_.get_admitted_rate();
-  served_share_ = admit_consoles(
-      now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate(), served_share_}, table_);
+  served_share_ =
+      admit_consoles(now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate()}, table_);
   for (const auto& [fetch_id, console] : table_.get_consoles()) {
     status_.served_count += console.status.state == ServiceState::kServed ? 1 : 0;
     status_.waiting_count += console.status.state == ServiceState::kWaiting ? 1 : 0;

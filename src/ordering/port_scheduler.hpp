@@ -24,6 +24,7 @@ enum class ServicePolicy : uint8_t {
 struct FaceGrant {
   ServiceStatus status;
   double rate_limit = INFINITY;  ///< For the goodput, in bytes per second.
+  bool is_ordered = false;       ///< Otherwise the port is shared equally.
 };
 
 /// Runs a task soon on a thread that is no worker, unless the router ends first. Any worker calls it.
@@ -54,6 +55,7 @@ class PortScheduler {
   void start_background_update(TimePoint now);
   void publish_status();
   void update_schedule(TimePoint now);
+  void measure_consoles();
   void order_consoles(TimePoint now);
   [[nodiscard]] std::vector<FaceGrant> get_grants(std::span<const FaceReport> reports) const;
   [[nodiscard]] FaceGrant get_grant(const FaceReport& report) const;

@@ -16,13 +16,18 @@ constexpr Duration kEstimateTolerance = 1s;
 constexpr double kMinRateStep = 1.2;
 
 // A further face of a console declares its demand within the first time, and a new console within the second.
-// Over TCP, that one would take a limit for the rate of its link.
+// A face that has not is then briefly served without a limit. Over TCP, a console would take the limit for
+// the rate of its link, and an earlier console can only thus show that it bypasses the bottleneck.
 constexpr Duration kMinTcpDeclarationDelay = 250ms;
-constexpr Duration kMaxTcpDeclarationDelay = 2s;
+constexpr Duration kMaxDeclarationDelay = 2s;
+constexpr Duration kLinkMeasurementDuration = 2s;
 
 /// The queue of a face that the port limits is never empty. Behind a slow uplink, it empties after each
 /// generation.
 constexpr double kMinBacklogFraction = 0.8;
+
+/// An equal sharing can be as short as one period.
+constexpr double kEqualGoodputWeight = 2.0 / kSamplesPerPeriod;
 
 constexpr size_t kMaxIdleReportCount = 4 * kSamplesPerPeriod;
 
@@ -47,8 +52,7 @@ ServiceAgent::ServiceAgent(FaceTable& faces, PortScheduler& scheduler)
 
 void ServiceAgent::handle_face_up(TimePoint now, FaceId face_id) {
   if (!faces_->find_face(face_id)->is_incoming_client()) return;
-  Client& client = clients_.set_value(face_id, {});
-  if (faces_->find_face(face_id)->path.is_tcp()) client.tcp_start_time = now;
+  clients_.set_value(face_id, {.start_time = now});
   if (next_report_time_ != kNoDeadline) return;
   report_time_ = now;
   next_report_time_ = get_next_report_time(now);
@@ -59,18 +63,18 @@ void ServiceAgent::handle_face_down(TimePoint /*now*/, FaceId face_id) {
   idle_faces_.erase(face_id);
 }
 
-void ServiceAgent::activate_face(FaceId face_id) {
+void ServiceAgent::activate_face(TimePoint now, FaceId face_id) {
   if (idle_faces_.erase(face_id) > 0)
-    clients_.set_value(face_id, {.counts = faces_->get_answer_counts(face_id)});
+    clients_.set_value(face_id, {.start_time = now, .counts = faces_->get_answer_counts(face_id)});
 }
 
-void ServiceAgent::update_idle_faces() {
+void ServiceAgent::update_idle_faces(TimePoint now) {
   for (size_t count = std::min(kIdleCheckCount, idle_faces_.size()); count > 0; --count) {
     auto entry = idle_faces_.upper_bound(checked_face_id_);
     if (entry == idle_faces_.end()) entry = idle_faces_.begin();
     checked_face_id_ = entry->first;
     if (faces_->get_answer_counts(entry->first).sent_slice_count != entry->second)
-      activate_face(entry->first);
+      activate_face(now, entry->first);
   }
   std::vector<FaceId> new_idle_ids;
   clients_.visit_values([&](FaceId face_id, const Client& client) {
@@ -83,7 +87,7 @@ void ServiceAgent::update_idle_faces() {
 }
 
 void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) {
-  activate_face(face_id);
+  activate_face(now, face_id);
   if (channel != MessageChannel::kService) return;
   Client* client = clients_.find_value(face_id);
   const std::optional<ServiceMessage> fields = parse_service_message(message);
@@ -94,14 +98,15 @@ void ServiceAgent::handle_message(TimePoint now, FaceId face_id, MessageChannel 
   client->demand_delivered_count = faces_->get_answer_counts(face_id).delivered_slice_count;
 }
 
-TimePoint ServiceAgent::poll(TimePoint now) {
+TimePoint ServiceAgent::poll(TimePoint now, double cpu_fraction) {
   if (now < next_report_time_) return next_report_time_;
   if (scheduler_->is_updating()) return now + kUpdateRetryInterval;
-  update_idle_faces();
+  update_idle_faces(now);
   std::vector<FaceReport> reports;
   reports.reserve(clients_.get_size());
-  clients_.visit_faces(
-      *faces_, [&](FaceId face_id, Client& client) { reports.push_back(make_report(now, face_id, client)); });
+  clients_.visit_faces(*faces_, [&](FaceId face_id, Client& client) {
+    reports.push_back(make_report(now, face_id, cpu_fraction, client));
+  });
   const std::vector<FaceGrant> grants =
       scheduler_->exchange_reports(now, faces_->get_options().worker_index, std::move(reports));
   auto grant = grants.begin();
@@ -111,7 +116,15 @@ TimePoint ServiceAgent::poll(TimePoint now) {
   return next_report_time_;
 }
 
-FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& client) const {
+bool ServiceAgent::is_measuring_link(TimePoint now, FaceId face_id, const Client& client) const {
+  const Duration delay =
+      faces_->find_face(face_id)->path.is_tcp() ? kMinTcpDeclarationDelay : kMaxDeclarationDelay;
+  const TimePoint start_time = client.start_time + delay;
+  return !client.demand && now > start_time && now < start_time + kLinkMeasurementDuration;
+}
+
+FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, double cpu_fraction,
+                                     Client& client) const {
   const auto previous = std::exchange(client.counts, faces_->get_answer_counts(face_id));
   const auto to_rate = [&](uint64_t slice_count) {
     return static_cast<double>(slice_count * kSliceBytes) /
@@ -125,12 +138,19 @@ FaceReport ServiceAgent::make_report(TimePoint now, FaceId face_id, Client& clie
           ? 1
           : std::lerp(client.backlog_fraction, is_backlogged ? 1.0 : 0.0, 1.0 / kSamplesPerPeriod);
   const double loss_rate = to_rate(client.counts.lost_slice_count - previous.lost_slice_count);
+  const double load = clients_.get_size() < kMinSaturatingFaceCount ? 0 : faces_->get_load();
   FaceReport report{.demand = client.demand,
                     .goodput = to_rate(client.counts.delivered_slice_count - previous.delivered_slice_count),
                     .loss_rate = loss_rate,
                     .is_backlogged = client.backlog_fraction > kMinBacklogFraction,
                     .uses_tcp = faces_->find_face(face_id)->path.is_tcp(),
-                    .cpu_load = clients_.get_size() < kMinSaturatingFaceCount ? 0 : faces_->get_load()};
+                    .cpu_load = std::min(load, cpu_fraction),
+                    .core_wait_load = std::max(0.0, load - cpu_fraction),
+                    .address = get_quota_address(faces_->find_face(face_id)->path.remote.ip)};
+  if (!client.is_ordered)
+    client.equal_goodput = std::lerp(client.equal_goodput.value_or(0), report.goodput, kEqualGoodputWeight);
+  report.is_measuring_link = is_measuring_link(now, face_id, client) && report.goodput > 0;
+  report.equal_goodput = client.equal_goodput;
   if (report.demand) {
     report.demand->age += now - client.demand_time;
     const uint64_t delivered_count = client.counts.delivered_slice_count - client.demand_delivered_count;
@@ -144,10 +164,10 @@ void ServiceAgent::apply_grant(TimePoint now, FaceId face_id, Client& client, co
   // loss.
   const double loss_ratio = static_cast<double>(client.counts.lost_slice_count) /
                             static_cast<double>(client.counts.sent_slice_count + 1);
-  const bool measures_link = !client.demand && now > client.tcp_start_time + kMinTcpDeclarationDelay &&
-                             now < client.tcp_start_time + kMaxTcpDeclarationDelay;
-  const double rate_limit = measures_link || is_memory_bound(now) ? INFINITY : grant.rate_limit;
+  const double rate_limit =
+      is_measuring_link(now, face_id, client) || is_memory_bound(now) ? INFINITY : grant.rate_limit;
   faces_->set_send_rate_limit(face_id, rate_limit / kSliceBytes / (1 - std::min(loss_ratio, kSupportedLoss)));
+  client.is_ordered = grant.is_ordered;
   update_status(now, face_id, client, grant.status);
 }
 

@@ -13,8 +13,9 @@ class ServiceAgent final : private FaceListener {
   /// `faces` and `scheduler` outlive the agent.
   ServiceAgent(FaceTable& faces, PortScheduler& scheduler);
 
-  /// Call it before FaceTable::poll(). Returns the next deadline.
-  TimePoint poll(TimePoint now);
+  /// Call it before FaceTable::poll(). Returns the next deadline. `cpu_fraction` is the worker's recent use
+  /// of its core or quota.
+  TimePoint poll(TimePoint now, double cpu_fraction);
 
   /// Call it while misses wait for memory that answers pin. All faces then count as backlogged, and none has
   /// a rate limit, which would prolong its pins (journal/bugs/transfers/very-small-cache-at-a-full-port.md).
@@ -24,11 +25,13 @@ class ServiceAgent final : private FaceListener {
   struct Client {
     std::optional<ServiceDemand> demand;
     TimePoint demand_time;
-    TimePoint tcp_start_time = TimePoint::min();  ///< Of the face, if it uses TCP.
-    uint64_t demand_delivered_count = 0;          ///< Slices, when `demand` arrived.
-    FaceTable::AnswerCounts counts;               ///< At the last report.
-    double backlog_fraction = 1;                  ///< Of the recent reports.
-    ServiceStatus status;                         ///< As last sent.
+    TimePoint start_time;                 ///< Of the face, or the end of its idle time.
+    uint64_t demand_delivered_count = 0;  ///< Slices, when `demand` arrived.
+    FaceTable::AnswerCounts counts;       ///< At the last report.
+    double backlog_fraction = 1;          ///< Of the recent reports.
+    std::optional<double> equal_goodput;  ///< See FaceReport.
+    bool is_ordered = true;               ///< As last granted.
+    ServiceStatus status;                 ///< As last sent.
     TimePoint status_time;
     uint64_t served_rate_bps = 0;  ///< The lowest share since the last start rate. 0 unless it is served.
     size_t idle_count = 0;         ///< Consecutive reports without a demand and without Data.
@@ -39,9 +42,10 @@ class ServiceAgent final : private FaceListener {
   void handle_message(TimePoint now, FaceId face_id, MessageChannel channel, ByteSpan message) override;
 
   [[nodiscard]] bool is_memory_bound(TimePoint now) const { return now < memory_wait_time_ + 500ms; }
-  void activate_face(FaceId face_id);
-  void update_idle_faces();
-  FaceReport make_report(TimePoint now, FaceId face_id, Client& client) const;
+  void activate_face(TimePoint now, FaceId face_id);
+  void update_idle_faces(TimePoint now);
+  [[nodiscard]] bool is_measuring_link(TimePoint now, FaceId face_id, const Client& client) const;
+  FaceReport make_report(TimePoint now, FaceId face_id, double cpu_fraction, Client& client) const;
   void apply_grant(TimePoint now, FaceId face_id, Client& client, const FaceGrant& grant);
 
   /// Sends `status` if it differs enough from the previous one.

@@ -9,7 +9,6 @@ struct AdmissionLimits {
   double capacity = 0;       ///< Of the port, in content bytes per second. Positive.
   double admitted_rate = 0;  ///< For the sum of the demands.
   double fair_rate = 0;      ///< The limit of a face that is not served.
-  double served_share = 0;   ///< The previous result of admit_consoles().
 };
 
 /// Sets the status of each console that has faces. Returns the rate that the port leaves to each served

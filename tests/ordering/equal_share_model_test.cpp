@@ -19,6 +19,14 @@ TEST(EqualShareModelTest, SlowLinksLeaveTheirSharesToTheOthers) {
   EXPECT_TRUE(std::isinf(EqualShareModel({&slow}, 100).compute_fair_rate()));
 }
 
+TEST(EqualShareModelTest, EachLinkOfAFetchGetsAShare) {
+  VirtualFetch one_link{1000, 1, 1000};
+  VirtualFetch two_links{.max_rate = 1000, .remaining_bytes = 1000, .share_count = 2};
+  EqualShareModel({&one_link, &two_links}, 90).advance_time(1);
+  EXPECT_DOUBLE_EQ(one_link.remaining_bytes, 970);
+  EXPECT_DOUBLE_EQ(two_links.remaining_bytes, 940);
+}
+
 TEST(EqualShareModelTest, ProjectsEachFinishWithoutChangingTheRemainders) {
   VirtualFetch small{1000, 1, 1000};
   VirtualFetch large{1000, 1, 4000};

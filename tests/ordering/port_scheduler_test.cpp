@@ -21,6 +21,10 @@ struct FluidConsole {
   bool declares_demand = true;
   bool honors_waits = true;
   bool is_port_the_cpu = false;
+  bool bypasses_port = false;
+  double core_wait_load = 0;
+  double start_time_s = 0;
+  uint8_t line_index = 0;  ///< The consoles with the same positive index share `link_rate` and an address.
   std::function<void(ServiceDemand&, double time_s)> edit_demand;
   FaceGrant grant;
   double goodput = 0;
@@ -47,28 +51,47 @@ Crowd make_crowd() {
 FaceReport make_report(const FluidConsole& console, size_t index, double time_s) {
   const auto rate_bps = static_cast<uint64_t>(CHAR_BIT * console.link_rate);
   ServiceDemand demand{index,
-                       from_seconds(time_s),
+                       from_seconds(time_s - console.start_time_s),
                        static_cast<uint64_t>(kSizeBytes),
                        static_cast<uint64_t>(console.remaining_bytes),
                        rate_bps,
                        rate_bps,
                        rate_bps};
   if (console.edit_demand) console.edit_demand(demand, time_s);
+  IpAddress address;
+  address.bytes.back() = console.line_index > 0 ? UINT8_MAX : static_cast<uint8_t>(index);
+  address.bytes.front() = console.line_index;
   return {.demand = console.declares_demand ? std::optional(demand) : std::nullopt,
           .goodput = console.goodput,
-          .is_backlogged = true};
+          .is_backlogged = true,
+          .core_wait_load = console.core_wait_load,
+          .address = address};
+}
+
+double get_line_share(const Crowd& crowd, const FluidConsole& console) {
+  if (console.line_index == 0) return INFINITY;
+  return console.link_rate / static_cast<double>(std::ranges::count_if(crowd, [&](const FluidConsole& other) {
+           return &other == &console ||
+                  (other.line_index == console.line_index && other.get_requested_rate() > 0);
+         }));
 }
 
 void transfer_data(Crowd& crowd, double capacity, double time_s) {
   std::vector<FluidConsole*> consoles;
-  for (FluidConsole& console : crowd) consoles.push_back(&console);
-  std::ranges::sort(consoles, {}, &FluidConsole::get_requested_rate);
+  for (FluidConsole& console : crowd) {
+    console.goodput = time_s < console.start_time_s
+                          ? 0
+                          : std::min(console.get_requested_rate(), get_line_share(crowd, console));
+    if (!console.bypasses_port) consoles.push_back(&console);
+  }
+  std::ranges::sort(consoles, {}, &FluidConsole::goodput);
   for (size_t index = 0; index < consoles.size(); ++index) {
-    FluidConsole& console = *consoles[index];
-    console.goodput =
-        std::min(console.get_requested_rate(), capacity / static_cast<double>(consoles.size() - index));
-    capacity -= console.goodput;
-    if (console.remaining_bytes > 0) console.finish_time_s = time_s;
+    double& goodput = consoles[index]->goodput;
+    goodput = std::min(goodput, capacity / static_cast<double>(consoles.size() - index));
+    capacity -= goodput;
+  }
+  for (FluidConsole& console : crowd) {
+    if (console.remaining_bytes > 0) console.finish_time_s = time_s - console.start_time_s;
     console.remaining_bytes -= console.goodput * to_seconds(kPortSampleInterval);
   }
 }
@@ -85,7 +108,7 @@ Crowd run_crowd(Crowd crowd, ServicePolicy policy, const CapacitySchedule& get_c
       std::vector<FaceReport> reports;
       std::vector<FluidConsole*> consoles;
       for (size_t index = worker_index; index < crowd.size(); index += kWorkerCount) {
-        if (!is_active(crowd[index])) continue;
+        if (!is_active(crowd[index]) || to_seconds(time) < crowd[index].start_time_s) continue;
         reports.push_back(make_report(crowd[index], index, to_seconds(time)));
         if (crowd[index].is_port_the_cpu) reports.back().cpu_load = utilization;
         consoles.push_back(&crowd[index]);
@@ -203,6 +226,51 @@ TEST(PortSchedulerTest, LongFetchesBehindPolicersMeetTheirDeadlines) {
   const Comparison result = compare_policies(crowd, [](double) { return kPortRate / 8; });
   EXPECT_GT(result.mean_gain, 1.45);
   EXPECT_LT(result.max_stretch, 1.1);
+}
+
+TEST(PortSchedulerTest, UsesARecoveredPortAlthoughAllLinkRatesAreOverstated) {
+  Crowd crowd = make_crowd();
+  for (FluidConsole& console : crowd) {
+    console.link_rate /= 5;
+    console.limit_rate = console.link_rate / 1.3;
+  }
+  const auto get_capacity = [](double time_s) { return kPortRate / (time_s < 30 ? 20 : 5); };
+  EXPECT_LT(compare_policies(crowd, get_capacity).max_stretch, 1.2);
+}
+
+TEST(PortSchedulerTest, ConsolesBehindPolicersAreLateByAtMostAQuarter) {
+  constexpr double kFairRate = kPortRate / kConsoleCount;
+  for (const double share_count : {0.5, 0.8, 1.0, 1.2, 1.5, 2.0, 3.0, 4.0}) {
+    Crowd crowd = make_crowd();
+    for (size_t index = 0; index < crowd.size(); index += 5)
+      crowd[index].limit_rate = share_count * kFairRate;
+    const Comparison result = compare_policies(crowd);
+    EXPECT_GT(result.mean_gain, 1.25) << "share_count " << share_count;
+    EXPECT_LT(result.max_stretch, 1.25) << "share_count " << share_count;
+  }
+}
+
+TEST(PortSchedulerTest, ConsolesOnOneLineDoNotEachCountOnAllOfIt) {
+  for (const size_t sibling_count : {2, 4, 6}) {
+    Crowd crowd = make_crowd();
+    for (size_t index = 0; index < sibling_count; ++index)
+      crowd[crowd.size() - 1 - index] = {.link_rate = 8e6, .line_index = 1};
+    EXPECT_LT(compare_policies(crowd).max_stretch, 1.15) << "sibling_count " << sibling_count;
+  }
+}
+
+TEST(PortSchedulerTest, LaterConsoleThatBypassesTheBottleneckKeepsItsRate) {
+  for (const double start_time_s : {5.0, 12.0, 40.0}) {
+    Crowd crowd = make_crowd();
+    crowd.push_back({.link_rate = kPortRate / 8, .bypasses_port = true, .start_time_s = start_time_s});
+    EXPECT_LT(compare_policies(crowd).max_stretch, 1.25) << "start_time_s " << start_time_s;
+  }
+}
+
+TEST(PortSchedulerTest, SharesEquallyWhileTheWorkersWaitForTheirCores) {
+  Crowd crowd = make_crowd();
+  for (FluidConsole& console : crowd) console.core_wait_load = 0.9;
+  EXPECT_EQ(compare_policies(crowd).mean_gain, 1);
 }
 
 TEST(PortSchedulerTest, ConsolesWithoutDeclarationsKeepTheirShares) {

@@ -18,8 +18,10 @@ class ServiceOrderTest : public testing::Test {
                .demand = {.age = 100s, .total_bytes = 1000, .remaining_bytes = 1000},
                .face_count = 1,
                .demand_rate = kLinkRate,
+               .shown = {.rate = kLinkRate},
                .fetch = {.max_rate = kLinkRate},
                .deadline_s = deadline_s,
+               .needs_bypass_check = false,
                .status = {state}};
   }
 
