@@ -104,6 +104,7 @@ class FetchResult:
 class Testbed:
     program: Path
     back_end: str
+    timer_resolution_us: int = 50
 
     def run_scenario(self, text: str) -> Report:
         with tempfile.TemporaryDirectory() as directory:
@@ -111,7 +112,8 @@ class Testbed:
             scenario_path.write_text(text)
             command = [str(self.program), self.back_end, str(scenario_path), "--report", str(report_path)]
             if self.back_end == "simulate":
-                command += ["--payload", "omitted", "--threads", "1", "--timer-resolution", "50"]
+                command += ["--payload", "omitted", "--threads", "1",
+                            "--timer-resolution", str(self.timer_resolution_us)]
             process = subprocess.run(command, capture_output=True, text=True, check=False)
             if not report_path.exists():
                 raise RuntimeError(f"exit code {process.returncode}: {process.stderr}\n{text}")
