@@ -70,5 +70,5 @@ launcher = subprocess.run(
 )
 report_result(
     launcher.returncode == 0,
-    f"expected exit 0, got {launcher.returncode} {' '.join((launcher.stdout + launcher.stderr).split())[:200]}",
+    f"expected exit 0, got {launcher.returncode} {' '.join((launcher.stdout + launcher.stderr).split())}",
 )
