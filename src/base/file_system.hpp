@@ -168,6 +168,11 @@ class FileSystem {
   virtual Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) {
     return get_link_status(path);
   }
+  /// Returns when the inode was created, if the file system records that. No program can set it.
+  virtual std::optional<int64_t> get_birth_time_ns(const std::filesystem::path& /*path*/) {
+    return std::nullopt;
+  }
+
   virtual Result<std::string> read_link(const std::filesystem::path& path) = 0;
   virtual Result<> create_link(const std::filesystem::path& path, const std::string& target) = 0;
 

@@ -393,6 +393,13 @@ Result<std::optional<FileStatus>> PosixFileSystem::get_uncached_link_status(cons
   return get_link_status(path);
 }
 
+std::optional<int64_t> PosixFileSystem::get_birth_time_ns(const Path& path) {
+  struct statx status = {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return std::nullopt;
+  return to_nanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
 Result<std::string> PosixFileSystem::read_link(const Path& path) {
   return repeat_failed_read([&]() -> Result<std::string> {
     std::error_code error;

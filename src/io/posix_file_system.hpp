@@ -23,6 +23,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::optional<FileStatus>> get_status(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_link_status(const std::filesystem::path& path) override;
   Result<std::optional<FileStatus>> get_uncached_link_status(const std::filesystem::path& path) override;
+  std::optional<int64_t> get_birth_time_ns(const std::filesystem::path& path) override;
   Result<std::string> read_link(const std::filesystem::path& path) override;
   Result<> create_link(const std::filesystem::path& path, const std::string& target) override;
   bool create_hard_link(const std::filesystem::path& source,

@@ -32,7 +32,7 @@ bool includes_change(const NameRecord& later, const NameRecord& earlier) {
 }
 
 bool is_loss_marker(const NameRecord& record, uint64_t lost_timestamp) {
-  return std::holds_alternative<Tombstone>(record.change) && get_epoch(record.sequence_number) > 0 &&
+  return std::holds_alternative<Tombstone>(record.change) && !is_migrated(record) &&
          get_change_timestamp(record) == lost_timestamp;
 }
 

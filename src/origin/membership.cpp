@@ -31,13 +31,13 @@ bool has_name_record(const StoreRecords& loaded) {
 
 Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& store,
                        const StoreRecords& loaded, RoutingAgent& routing, RecordWriter& writer,
-                       LostChanges& lost_changes, std::function<void()> adopt_votes)
+                       LostChanges& lost_changes, CatchUpHandler handle_catch_up)
     : node_id_(node_id),
       fingerprint_(store.get_record_files().get_fingerprint()),
       routing_(&routing),
       writer_(&writer),
       lost_changes_(&lost_changes),
-      adopt_votes_(std::move(adopt_votes)),
+      handle_catch_up_(std::move(handle_catch_up)),
       witness_proof_(store.get_record_files().get_witness_proof()),
       is_new_store_(loaded.lost_files.empty()) {
   for (const LoadedRecord& loaded_record : loaded.records) {
@@ -230,7 +230,7 @@ void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> re
     record_.max_round = std::max(record_.max_round, report.status.max_round);
   const size_t store_count = std::max(origin_count, previous_origin_count_);
   if (count_reliable_stores(store_count) >= get_read_quorum(store_count) || !has_history(reports)) {
-    store_logs(origin_count);
+    store_logs(origin_count, reports);
     return;
   }
   if (const std::optional<std::string> name = find_overruled_name()) {
@@ -398,10 +398,10 @@ void Membership::found_network(size_t founder_count) {
   if (phase_ == Phase::kReadingLogs && get_status().state == VoterState::kEmpty) store_logs(founder_count);
 }
 
-void Membership::store_logs(size_t origin_count) {
+void Membership::store_logs(size_t origin_count, std::span<const OriginReport> reliable_reports) {
   phase_ = Phase::kStoringLogs;
   if (record_.origin_count == 0) raise_origin_count(origin_count);
-  adopt_votes_();  // The origin stores each record when it arrives.
+  handle_catch_up_(reliable_reports);
 }
 
 void Membership::raise_origin_count(size_t origin_count) {

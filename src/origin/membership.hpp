@@ -12,10 +12,13 @@ bool has_name_record(const StoreRecords& loaded);
 
 class Membership {
  public:
-  /// `adopt_votes` must start to write every pending vote of the catalog.
+  /// Runs when the catch-up ends, and must start to write every record and pending vote of the catalog. It
+  /// gets the reports if they include a read quorum of reliable stores.
+  using CatchUpHandler = std::function<void(std::span<const OriginReport>)>;
+
   Membership(NodeId node_id, uint16_t configured_count, const Store& store, const StoreRecords& loaded,
              RoutingAgent& routing, RecordWriter& writer, LostChanges& lost_changes,
-             std::function<void()> adopt_votes);
+             CatchUpHandler handle_catch_up);
 
   /// Call it after RoutingAgent::poll(). It reports `unix_time` to other origins. Returns the next deadline.
   TimePoint poll(TimePoint now, uint64_t unix_time);
@@ -100,7 +103,7 @@ class Membership {
 
   /// Returns whether another store has taken the position of this one, whose votes it may have replaced.
   [[nodiscard]] bool is_replaced(std::span<const OriginReport> reports) const;
-  void store_logs(size_t origin_count);
+  void store_logs(size_t origin_count, std::span<const OriginReport> reliable_reports = {});
   void raise_origin_count(size_t origin_count);
   void write_record();
 
@@ -109,7 +112,7 @@ class Membership {
   RoutingAgent* routing_;
   RecordWriter* writer_;
   LostChanges* lost_changes_;
-  std::function<void()> adopt_votes_;
+  CatchUpHandler handle_catch_up_;
   MembershipRecord record_;
   Phase phase_ = Phase::kReadingLogs;
   WitnessProof witness_proof_;

@@ -5,6 +5,7 @@
 #include "discovery/discovery_agent.hpp"
 #include "origin/acceptor.hpp"
 #include "origin/audit_log.hpp"
+#include "origin/lost_period_filter.hpp"
 #include "origin/publication_gate.hpp"
 #include "origin/publish_service.hpp"
 #include "origin/release_scheduler.hpp"
@@ -48,11 +49,17 @@ class OriginNode::Implementation final : public RoutingDelegate,
                       has_name_record(records) &&
                           store_.get_record_files().get_witness_proof() != WitnessProof::kComplete),
         membership_(options_.faces.node_id, options_.origin_count, store_, records, routing_, writer_,
-                    lost_changes_, [this] { acceptor_.adopt_pending_votes(); }),
+                    lost_changes_,
+                    [this](std::span<const OriginReport> reports) {
+                      lost_period_.handle_catch_up(poll_time_, reports);
+                      acceptor_.adopt_pending_votes();
+                    }),
         acceptor_(options_.faces.node_id, routing_, writer_, membership_, *this),
         inventory_(store_, executor, routing_, writer_, *this),
         gate_(routing_, membership_, inventory_,
               [this](const RecordPointer& record) { store_record(record); }),
+        lost_period_(options_.faces.node_id, {derive_seed(options_, "loss marker")}, routing_.get_catalog(),
+                     membership_, std::bind_front(&PublicationGate::handle_record, &gate_)),
         escrow_(options_.faces.node_id, derive_seed(options_, "sealing key"), records, routing_, writer_),
         releases_(options_, store_.get_id(), routing_, inventory_, escrow_, lost_changes_),
         history_(records, writer_),
@@ -84,7 +91,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   }
 
   void handle_record(TimePoint now, const RecordPointer& record) override {
-    gate_.handle_record(now, record);
+    lost_period_.handle_record(now, record);
   }
 
   void handle_reported_record(const RecordPointer& record) override {
@@ -232,6 +239,7 @@ class OriginNode::Implementation final : public RoutingDelegate,
   Acceptor acceptor_;
   Inventory inventory_;
   PublicationGate gate_;
+  LostPeriodFilter lost_period_;
   KeyEscrow escrow_;
   ReleaseScheduler releases_;
   ChannelHistory history_;
@@ -288,6 +296,7 @@ TimePoint OriginNode::poll(TimePoint now, DatagramSink& sink) {
   const TimePoint deadline =
       std::min({node.routing_.poll(now), node.writer_.poll(now), node.membership_.poll(now, unix_time),
                 node.gate_.poll(now), node.releases_.poll(now), node.switches_.poll(now)});
+  node.lost_period_.poll(now);
   node.remove_restored_orphans();
   const TimePoint recovery_deadline =
       std::min({node.recovery_.poll(now, unix_time), node.collector_.poll(now)});

@@ -233,7 +233,8 @@ class RecoveryPlanner {
     const NameEvidence& evidence = *state.evidence;
     const RecordPointer latest = state.find_latest_record();
     const auto overruled = std::ranges::find_if(evidence.reported_records, [&](const RecordPointer& record) {
-      return !evidence.is_trusted(*record) && (!latest || supersedes(*record, *latest));
+      return !evidence.is_trusted(*record) &&
+             (!latest || (supersedes(*record, *latest) && !is_loss_marker(*record, *latest)));
     });
     const bool has_untrusted_report = overruled != evidence.reported_records.end();
     if (!state.is_signed) {

@@ -66,19 +66,22 @@ Result<StoreId> RecordFiles::initialize_files(const StoreId& new_store_id, const
   const auto file_names = list_record_files();
   RANKCAST_RETURN_IF_ERROR(file_names);
   const Digest new_fingerprint = compute_sha256(new_store_id.bytes);
+  record_digest_ = 0;
+  for (const std::string& file_name : *file_names)
+    record_digest_ += restore_detector_.compute_record_digest(file_name);
   const Result<int64_t> record_count_change = restore_detector_.load_fingerprint(
-      new_fingerprint, std::ranges::count_if(*file_names, is_counted_in_marker));
+      new_fingerprint, std::ranges::count_if(*file_names, is_counted_in_marker), record_digest_);
   RANKCAST_RETURN_IF_ERROR(record_count_change);
   if (!witness_directory.empty()) {
     witness_proof_ = restore_detector_.load_witness(
         witness_directory / ("rankcast-" + to_string(std::get<StoreId>(*identity))), new_fingerprint);
   }
-  const bool is_restored = !restore_detector_.is_intact() ||
+  const bool is_restored = !restore_detector_.is_untouched() ||
                            restore_detector_.has_restored_file(get_content_directory(store_directory_));
   has_unverified_content_ =
       !is_missing(get_unverified_marker_path(store_directory_)) || (is_restored && !file_names->empty());
   needs_unverified_marker_ = has_unverified_content_ && is_restored;
-  if (is_restored || *record_count_change != 0) {
+  if (is_restored || *record_count_change != 0 || !restore_detector_.has_current_digest()) {
     // Without room for the markers the origin can still serve, and its next start detects the same.
     std::ignore = run_with_spare_files([&] { return replace_marker(*record_count_change); }, kSpareFileCount);
   }
@@ -96,7 +99,15 @@ Result<> RecordFiles::replace_marker(int64_t record_count_change) const {
     RANKCAST_RETURN_IF_ERROR(file_system_->sync_directory(store_directory_));
     needs_unverified_marker_ = false;
   }
-  return restore_detector_.replace_marker(record_count_change);
+  return restore_detector_.replace_marker(record_count_change, record_digest_);
+}
+
+Result<> RecordFiles::change_record(const std::string& file_name,
+                                    const FileSystem::Operation& operation) const {
+  record_digest_ -= restore_detector_.compute_record_digest(file_name);
+  Result<> result = operation();
+  record_digest_ += restore_detector_.compute_record_digest(file_name);
+  return result;
 }
 
 Result<std::set<std::string>> RecordFiles::list_record_files() const {
@@ -141,7 +152,9 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
   std::vector<FileSystem::Operation> writes;
   for (const Path& directory : list_copy_directories())
     writes.emplace_back([&, directory] { return replace_file(directory / file_name, bytes); });
-  const auto write_copies = [&] { return file_system_->run_concurrently(writes); };
+  const auto write_copies = [&] {
+    return change_record(file_name, [&] { return file_system_->run_concurrently(writes); });
+  };
   const auto count_record = [&] { return replace_marker(is_new && is_counted_in_marker(file_name) ? 1 : 0); };
   const Result<> result =
       run_with_spare_files(write_copies, count_usable_spare_files(record, spare_use, is_new)).and_then([&] {
@@ -153,12 +166,14 @@ Result<> RecordFiles::write_record(const Record& record, SpareUse spare_use) con
 
 Result<> RecordFiles::remove_record(const std::string& file_name) const {
   const auto count_removal = [&] { return replace_marker(is_counted_in_marker(file_name) ? -1 : 0); };
-  const Result<> result =
-      (has_record(file_name) ? run_with_spare_files(count_removal, kSpareFileCount) : Result<>{})
-          .and_then(
-              [&] { return file_system_->remove_file(get_mirror_directory(store_directory_) / file_name); })
-          .and_then(
-              [&] { return file_system_->remove_file(get_record_directory(store_directory_) / file_name); });
+  const auto remove_copies = [&] {
+    return (has_record(file_name) ? run_with_spare_files(count_removal, kSpareFileCount) : Result<>{})
+        .and_then(
+            [&] { return file_system_->remove_file(get_mirror_directory(store_directory_) / file_name); })
+        .and_then(
+            [&] { return file_system_->remove_file(get_record_directory(store_directory_) / file_name); });
+  };
+  const Result<> result = change_record(file_name, remove_copies);
   restore_used_spare_files();
   return result;
 }

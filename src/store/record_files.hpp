@@ -83,6 +83,10 @@ class RecordFiles {
   [[nodiscard]] Result<> replace_file(const Path& path, ByteSpan bytes) const;
   [[nodiscard]] Result<> replace_marker(int64_t record_count_change) const;
 
+  /// Runs `operation`, which changes the files of one record, and updates `record_digest_`.
+  [[nodiscard]] Result<> change_record(const std::string& file_name,
+                                       const FileSystem::Operation& operation) const;
+
   /// Repeats `operation` while it fails, each time after it has emptied or deleted one more of the first
   /// `usable_count` spare files.
   [[nodiscard]] Result<> run_with_spare_files(const FileSystem::Operation& operation,
@@ -98,6 +102,7 @@ class RecordFiles {
   RestoreDetector restore_detector_;
   bool has_unverified_content_ = false;
   mutable bool needs_unverified_marker_ = false;  ///< A full disk can delay it beyond the start.
+  mutable uint64_t record_digest_ = 0;            ///< See RestoreDetector::compute_record_digest().
   WitnessProof witness_proof_ = WitnessProof::kNone;
 };
 

@@ -4,15 +4,20 @@
 #include <cinttypes>
 #include <cstdio>
 
+#include "base/serialization.hpp"
 #include "content/name.hpp"
 #include "store/store_paths.hpp"
 
 namespace rankcast {
 namespace {
 
+/// The status file has the change time of a marker that was just created.
+constexpr int64_t kMaxMarkerCreationTimeNs = 1'000'000'000;
+
 struct Marker {
   int64_t serial_number = 0;
   int64_t record_count = 0;
+  uint64_t record_digest = 0;  ///< 0 before release 0.6.0.
   auto operator<=>(const Marker&) const = default;
 };
 
@@ -20,8 +25,8 @@ Marker find_newest_marker(const std::vector<std::string>& file_names) {
   Marker newest;
   for (const std::string& file_name : file_names) {
     Marker marker;
-    if (std::sscanf(file_name.c_str(), "%*64[0-9a-f]-%18" SCNd64 "-%18" SCNd64, &marker.serial_number,
-                    &marker.record_count) == 2)
+    if (std::sscanf(file_name.c_str(), "%*64[0-9a-f]-%18" SCNd64 "-%18" SCNd64 "-%16" SCNx64,
+                    &marker.serial_number, &marker.record_count, &marker.record_digest) >= 2)
       newest = std::max(newest, marker);
   }
   return newest;
@@ -29,29 +34,62 @@ Marker find_newest_marker(const std::vector<std::string>& file_names) {
 
 }  // namespace
 
-Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count) {
+Result<int64_t> RestoreDetector::load_fingerprint(const Digest& new_fingerprint, size_t record_count,
+                                                  uint64_t record_digest) {
   RANKCAST_RETURN_IF_ERROR(file_system_->create_directories(directory_));
   const auto file_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(file_names);
   bool has_original = false;
   bool has_copy = false;
+  is_untouched_ = true;
   for (const std::string& file_name : *file_names) {
     // A power loss can leave either file of a pair.
     const std::string marker_name = std::filesystem::path(file_name).stem();
     if (marker_name == file_name || !std::ranges::binary_search(*file_names, marker_name)) continue;
     const Result<ContentId> digest = parse_content_id(marker_name.substr(0, 2 * kDigestBytes));
+    is_untouched_ &= get_status_file_name(marker_name) == file_name;
     const bool is_original = digest && (!has_original || digest->bytes == fingerprint_) &&
-                             get_status_file_name(marker_name) == file_name;
+                             (is_untouched_ || is_original_inode(file_name));
     (is_original ? has_original : has_copy) = true;
     if (is_original) fingerprint_ = digest->bytes;
   }
-  const int64_t record_count_change =
-      static_cast<int64_t>(record_count) - find_newest_marker(*file_names).record_count;
-  is_intact_ = has_original && !has_copy && record_count_change >= 0 &&
-               !has_restored_file(get_record_directory(directory_.parent_path())) &&
-               !has_restored_file(get_mirror_directory(directory_.parent_path()));
+  const Marker newest = find_newest_marker(*file_names);
+  const int64_t record_count_change = static_cast<int64_t>(record_count) - newest.record_count;
+  has_current_digest_ = newest.record_digest == record_digest;
+  is_untouched_ = is_untouched_ && !has_restored_file(get_record_directory(directory_.parent_path())) &&
+                  !has_restored_file(get_mirror_directory(directory_.parent_path()));
+  is_intact_ =
+      has_original && !has_copy && record_count_change >= 0 && (is_untouched_ || has_current_digest_);
   if (!is_intact_) fingerprint_ = new_fingerprint;
   return record_count_change;
+}
+
+bool RestoreDetector::is_original_inode(const std::string& status_file_name) const {
+  const std::filesystem::path path = directory_ / std::filesystem::path(status_file_name).stem();
+  uint64_t inode_number = 0;
+  int64_t creation_time_ns = 0;
+  if (std::sscanf(status_file_name.c_str(), "%*[^.].%20" SCNu64 "-%19" SCNd64, &inode_number,
+                  &creation_time_ns) != 2)
+    return false;
+  const auto status = file_system_->get_status(path).value_or(std::nullopt);
+  const std::optional<int64_t> birth_time_ns = file_system_->get_birth_time_ns(path);
+  // A backup of hard links has the original inodes, but in a later directory. See also remove_files().
+  return status && status->file_id.second == inode_number && status->size_bytes == 0 && birth_time_ns &&
+         *birth_time_ns <= creation_time_ns &&
+         creation_time_ns <= *birth_time_ns + kMaxMarkerCreationTimeNs &&
+         file_system_->get_birth_time_ns(directory_).value_or(INT64_MAX) <= *birth_time_ns;
+}
+
+uint64_t RestoreDetector::compute_record_digest(const std::string& file_name) const {
+  uint64_t digest = 0;
+  for (const std::filesystem::path& directory :
+       {get_record_directory(directory_.parent_path()), get_mirror_directory(directory_.parent_path())}) {
+    if (const auto status = file_system_->get_status(directory / file_name).value_or(std::nullopt)) {
+      const std::string version = fmt::format("{} {}", file_name, status->modification_time_ns);
+      digest += load_big_endian(compute_sha256(as_byte_span(version)).data(), sizeof(digest));
+    }
+  }
+  return digest;
 }
 
 bool RestoreDetector::has_restored_file(const std::filesystem::path& directory) const {
@@ -72,13 +110,13 @@ bool RestoreDetector::has_restored_file(const std::filesystem::path& directory) 
   });
 }
 
-Result<> RestoreDetector::replace_marker(int64_t record_count_change) const {
+Result<> RestoreDetector::replace_marker(int64_t record_count_change, uint64_t record_digest) const {
   const auto old_names = file_system_->list_directory(directory_);
   RANKCAST_RETURN_IF_ERROR(old_names);
   const Marker newest = find_newest_marker(*old_names);
   const std::string marker_name =
-      fmt::format("{}-{}-{}", format_hex(fingerprint_), newest.serial_number + 1,
-                  std::max<int64_t>(0, newest.record_count + record_count_change));
+      fmt::format("{}-{}-{}-{:016x}", format_hex(fingerprint_), newest.serial_number + 1,
+                  std::max<int64_t>(0, newest.record_count + record_count_change), record_digest);
   if (const Result<> result = create_marker(marker_name); !result) {
     // A repeat must not add `record_count_change` to the count of this marker.
     std::ignore = file_system_->remove_file(directory_ / marker_name);
@@ -157,8 +195,16 @@ Result<> RestoreDetector::create_marker(const std::string& marker_name) const {
 }
 
 Result<> RestoreDetector::remove_files(const std::vector<std::string>& file_names) const {
-  for (const std::string& file_name : file_names)
-    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(directory_ / file_name));
+  for (const std::string& file_name : file_names) {
+    const std::filesystem::path path = directory_ / file_name;
+    const auto status = file_system_->get_status(path).value_or(std::nullopt);
+    const auto linked_file = status && status->link_count > 1
+                                 ? file_system_->open_file(path, OpenMode::kReadWrite).value_or(nullptr)
+                                 : nullptr;
+    RANKCAST_RETURN_IF_ERROR(file_system_->remove_file(path));
+    // The size shows that the marker is outdated if its other link is restored.
+    if (linked_file) std::ignore = linked_file->set_size(1);
+  }
   return {};
 }
 

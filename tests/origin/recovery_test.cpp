@@ -307,6 +307,77 @@ TEST_F(RecoveryTest, MissingOriginNeedsTheOptionAndCatchesUpLater) {
   EXPECT_TRUE(cluster.serves_content({2}, content, kStableChannel));
 }
 
+TEST_F(RecoveryTest, BackupOfTheLostPeriodOnOneOriginPublishesNoLostName) {
+  cluster.enable_witnesses();
+  network.stop_node(router_host);
+  back_up_stores();
+  const Manifest lost = cluster.publish_content(make_content(1001), all_origins, kNextName).value();
+  ASSERT_TRUE(cluster.wait_until_held(0, lost));
+  SimulatedFileSystem later_backup;
+  later_backup.copy_from(cluster.get_origin(0).disk);
+  for (const OriginIndexes& restarted_indexes : {OriginIndexes{0}, all_origins}) {
+    restore_stores();
+    recover_history();
+    for (const size_t index : restarted_indexes) cluster.stop_origin(index);
+    cluster.get_origin(0).disk.copy_from(later_backup);
+    for (const size_t index : restarted_indexes) cluster.restart_origin(index);
+    for (const size_t index : all_origins) ASSERT_TRUE(cluster.wait_until_voting(index));
+    EXPECT_THAT(cluster.fetch_content(all_origins, kNextName), has_error(ErrorCode::kNotFound, ""));
+    EXPECT_TRUE(cluster.get_origin(0).disk.read_file(get_payload_path(kStoreDirectory, lost.content_id)));
+    ASSERT_THAT(cluster.publish_content(content, all_origins, kNextName), is_success());
+    EXPECT_TRUE(cluster.serves_content(all_origins, content, kNextName));
+  }
+}
+
+TEST_F(RecoveryTest, BetterBackupReturnsTheNamesThatARecoveryHasListedAsLost) {
+  back_up_stores();
+  const std::filesystem::path path =
+      get_payload_path(kStoreDirectory, read_records(kTestName).find_manifest({kTestName})->content_id);
+  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.remove_file(path), is_success());
+  restore_stores();
+  EXPECT_THAT(list_record_names(recover_history().lost_records), ElementsAre(kTestName, kStableChannel));
+  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.write_file(path, content), is_success());
+  restore_stores();
+  EXPECT_THAT(list_record_names(recover_history().imported_records), ElementsAre(kTestName, kStableChannel));
+  EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel));
+}
+
+TEST_F(RecoveryTest, ChangeOfAnUntrustedKeyIsUndoneOnlyWithTheOption) {
+  trust_keys({kTestPrivateKey, kSecondKey});
+  back_up_stores();
+  ASSERT_THAT(cluster.unpublish_name({kTestName}, all_origins, kSecondKey), is_success());
+  trust_keys({kTestPrivateKey});
+  restore_stores();
+  EXPECT_THAT(cluster.recover_history(all_origins), has_error(ErrorCode::kUntrusted, kTestName));
+  EXPECT_THAT(list_record_names(recover_history({.skips_untrusted_changes = true}).overruled_records),
+              ElementsAre(kTestName));
+}
+
+TEST_F(RecoveryTest, SnapshotsOfAllOriginsMakeNoReleaseThatARouterKnowsToBePostponed) {
+  const auto schedule_release = [&](Duration delay) {
+    return cluster.change_name(
+        make_release_request({kNextName}, cluster.get_timestamp() + (delay / 1us), kTestPrivateKey),
+        all_origins);
+  };
+  stage_next_version();
+  ASSERT_THAT(schedule_release(30s), is_success());
+  network.run_for(1s);
+  for (const size_t index : all_origins)
+    backups.at(index).copy_from(cluster.get_origin(index).disk, CopyKind::kSnapshot);
+  ASSERT_THAT(schedule_release(100s), is_success());
+  network.run_for(1s);
+  for (const size_t index : all_origins) cluster.stop_origin(index);
+  network.run_for(40s);
+  for (const size_t index : all_origins) {
+    cluster.get_origin(index).disk.copy_from(backups.at(index), CopyKind::kSnapshot);
+    cluster.restart_origin(index);
+  }
+  network.run_for(20s);
+  EXPECT_TRUE(read_records(kNextName).find_manifest({kNextName})->is_embargoed());
+  network.run_for(60s);
+  EXPECT_FALSE(read_records(kNextName).find_manifest({kNextName})->is_embargoed());
+}
+
 TEST_F(RecoveryTest, OneBackupOnTwoOriginsIsNamedAsTheCause) {
   back_up_stores();
   backups[1].copy_from(backups[0]);
