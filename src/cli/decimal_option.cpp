@@ -14,9 +14,8 @@ CLI::Validator make_decimal_transform() {
     const bool is_negative = digits.starts_with('-');
     if (is_negative || digits.starts_with('+')) digits.remove_prefix(1);
     uint64_t magnitude = 0;
-    const char* const digits_end = digits.data() + digits.size();
-    const auto [end, error] = std::from_chars(digits.data(), digits_end, magnitude);
-    if (error != std::errc{} || end != digits_end)
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), magnitude);
+    if (error != std::errc{} || end != digits.end())
       return fmt::format("expected a decimal integer, found \"{}\"", text);
     text = fmt::format("{}{}", is_negative ? "-" : "", magnitude);
     return {};
