@@ -36,7 +36,7 @@ std::vector<std::filesystem::path> list_cgroup_directories(std::string_view cont
     if (!controllers.empty() &&
         fmt::format(",{},", controllers).find(fmt::format(",{},", controller)) == std::string::npos)
       continue;
-    // If an allocation fails, libstdc++ 12 corrupts the heap when it appends to a path that ends with a slash.
+    // libstdc++ 12 corrupts the heap if an allocation fails while it appends to a path with a final slash.
     directories.push_back(root_directory / "sys/fs/cgroup");
     if (!controllers.empty()) directories.back() /= controller;
     for (const std::filesystem::path& name : std::filesystem::path(group).relative_path())
