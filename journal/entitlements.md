@@ -36,10 +36,11 @@ Its cost is one reload of each node for each restricted prefix. Tokens cover any
 That one place covers routers and origins, both caches and both transports. The catalog updates the shared table of restricted contents inside the call that adds a manifest,
 so no worker can see a generation before its restriction. An entry stays when its last manifest goes, because the caches are erased later.
 
-A listing shows a restricted name only if its prefix is under the same restriction. A page therefore does not depend on the token, and the origins' proofs of listings needed no change.
+A listing shows a restricted name only if its prefix is under the same restriction. A page therefore depends on the token only in [one case](bugs/operations/channel-reveals-target-of-other-title.md).
 
 The gate first compared the address of the session. A session handles the frames of a new address before it has validated that address, so such an Interest was granted, and its repairs followed the
 session. `test_session_at_a_new_address_needs_a_new_proof` showed it once, under TSan. The gate now compares the source of the latest packet.
+`RenewalTest.InterestFromAnUnvalidatedAddressNeedsANewProof` forces that order in virtual time, and fails if the gate compares the session's address.
 
 The gate has no timers. It compares the expiry when a request needs it, so 100,000 idle sessions cost nothing. The client takes the time of its renewal from the router's answer, because the clocks of consoles are often wrong.
 

@@ -46,3 +46,12 @@ A fetch without a router never learned of its token's expiry. It now renews the 
 ## Cost
 
 The migration copies all restricted contents again, and their names are unavailable on the mirror until then. A console makes one more request for each content.
+
+Real processes with 200 restricted files of 1 kB, at a depth of two components, on 4 busy cores. CPU time of `mirror`, in 3 alternating runs:
+
+| Run | 0.5.0 | Now |
+|---|---|---|
+| First | 1.4 to 1.5 s | 3.7 to 4.5 s |
+| Without a change | 0.26 to 0.31 s | 0.27 to 0.33 s |
+| Renewal of all records | 0.6 to 0.7 s | 1.3 to 1.7 s |
+| Files in `names/` | 200, with 0.14 MB | 1,600, with 2.6 MB |
