@@ -117,8 +117,51 @@ std::string format_holder(const HolderInfo& holder) {
   return holder.label + (holder.is_reachable ? "" : " (unreachable)");
 }
 
+/// A server omits the restricted prefixes below `name_prefix`. Returns the parts of them that the token
+/// covers, and warns of the others.
+std::set<std::string> select_entitled_prefixes(const CatalogArguments& arguments,
+                                               const std::string& name_prefix) {
+  const TrustStore& trust_store = arguments.trust_store;
+  const std::shared_ptr<const Token> token =
+      arguments.credentials ? arguments.credentials->get_state().token : nullptr;
+  std::set<std::string> prefixes;
+  // Without --trust, only the token shows that a prefix may be restricted.
+  if (token && trust_store.is_empty() && token->name_prefix != name_prefix &&
+      has_name_prefix(token->name_prefix, name_prefix))
+    prefixes.insert(token->name_prefix);
+  for (const std::string& prefix : trust_store.list_restricted_prefixes(name_prefix)) {
+    const bool is_covered = token && has_name_prefix(prefix, token->name_prefix) &&
+                            trust_store.is_issuer_trusted(token->issuer_key, prefix);
+    if (is_covered) {
+      prefixes.insert(prefix);
+      continue;
+    }
+    if (token && has_name_prefix(token->name_prefix, prefix) &&
+        trust_store.is_issuer_trusted(token->issuer_key, token->name_prefix))
+      prefixes.insert(token->name_prefix);
+    spdlog::warn("{} is restricted, so the listing omits its names that --token does not cover", prefix);
+  }
+  return prefixes;
+}
+
+/// The result is sorted by name.
+std::vector<PublicationInfo> list_entitled_publications(const CatalogArguments& arguments) {
+  const std::string name_prefix = get_or_throw(parse_name_prefix(arguments.name));
+  std::vector<PublicationInfo> publications = run_query(arguments, name_prefix);
+  const auto get_name = [](const PublicationInfo& row) -> const std::string& {
+    return row.record.get_name();
+  };
+  for (const std::string& prefix : select_entitled_prefixes(arguments, name_prefix)) {
+    std::vector<PublicationInfo> merged;
+    std::ranges::set_union(publications, run_query(arguments, prefix), std::back_inserter(merged), {},
+                           get_name, get_name);
+    publications = std::move(merged);
+  }
+  return publications;
+}
+
 void run_list(const CatalogArguments& arguments) {
-  auto publications = run_query(arguments, get_or_throw(parse_name_prefix(arguments.name)));
+  std::vector<PublicationInfo> publications = list_entitled_publications(arguments);
   const auto channels =
       std::ranges::stable_partition(publications, [](const PublicationInfo& row) { return !row.channel; });
   if (arguments.prints_json) {

@@ -86,6 +86,14 @@ bool TrustStore::is_key_trusted(const PublicKey& public_key, std::string_view na
   });
 }
 
+std::set<std::string> TrustStore::list_restricted_prefixes(std::string_view name_prefix) const {
+  std::set<std::string> prefixes;
+  for (const auto& [prefix, restriction] : restrictions_) {
+    if (prefix != name_prefix && has_name_prefix(prefix, name_prefix)) prefixes.insert(prefix);
+  }
+  return prefixes;
+}
+
 const Restriction* TrustStore::find_restriction(std::string_view name) const {
   while (!restrictions_.empty()) {
     if (const auto item = restrictions_.find(name); item != restrictions_.end()) return &item->second;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "content/name_record.hpp"
 #include "content/restriction.hpp"
@@ -49,6 +50,9 @@ class TrustStore {
   [[nodiscard]] bool is_key_trusted(const PublicKey& public_key, std::string_view name) const;
 
   [[nodiscard]] bool has_restrictions() const { return !restrictions_.empty(); }
+
+  /// Returns the restricted prefixes that are longer than `name_prefix`, and under it.
+  [[nodiscard]] std::set<std::string> list_restricted_prefixes(std::string_view name_prefix) const;
 
   /// Returns a restriction with the longest prefix of `name`, or nullptr if the name is public.
   [[nodiscard]] const Restriction* find_restriction(std::string_view name) const;

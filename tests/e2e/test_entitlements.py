@@ -100,6 +100,10 @@ def test_only_a_token_lists_describes_and_verifies(store, is_proven):
     assert store.list_names("/", *arguments) == [store.public_file.name]
     assert store.list_names("/paid/game", *arguments, *store.console.arguments) == [store.game.name]
     via = ["--via", store.router.address]
+    for console in (store.console, Console(store.keys)):
+        assert store.list_names("/", *arguments, *console.arguments) == [store.public_file.name,
+                                                                         store.game.name]
+    assert ("/paid is restricted" in run_rankcast("list", *via, *arguments).stderr) == is_proven
     run_rankcast("list", "/paid", *via, *arguments, *store.console.arguments, expected_code=8)
     for command in (["list", "/paid/game", *arguments], ["info", store.game.name, *arguments],
                     ["verify", store.game.path, store.game.name, *trust]):
