@@ -15,3 +15,10 @@ The sweep found two more places: `uninstall` exited 4 after a failed `stat` of t
 It also flagged that `recover` exits 0 if it cannot write the record of a whole version. That is intended: the game can start, and the log stays for the next command.
 
 A lint rule against `.value_or` was considered and not added: about 100 uses remain in caches and cleanup, and the sweep tests the property itself.
+
+## Lookups
+
+A lookup returned nullptr both for a missing name and after a timeout or a status 503. An adoption then found no earlier version, and its dropped files stayed for good.
+The searches that decide a deletion or a version now use `look_up_required_name`, which `LookupRepeater` repeats each second until `--timeout`. Searches for deltas still give up at once.
+
+Only silence and failed requests count as failures. A router that responds without the record, even an isolated one, and a mirror's 404 mean that the name is absent. Otherwise no such update could finish during an outage of the origins.

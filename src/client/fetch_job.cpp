@@ -111,6 +111,7 @@ void FetchJob::repeat_name_requests() {
   has_probed_routers_ = false;
   resolver_->restart_request();
   lookup_->restart_lookup();
+  lookup_repeater_.restart_timeout();
   mirrors_.discard_records();
 }
 
@@ -221,6 +222,12 @@ void FetchJob::request_optional_generation(const std::shared_ptr<const Manifest>
 }
 
 void FetchJob::look_up_name(const std::string& name, const RecordHandler& handler) {
+  attempt_lookup(name, [handler](TimePoint now, const Result<RecordPointer>& record) {
+    handler(now, record.value_or(nullptr));
+  });
+}
+
+void FetchJob::attempt_lookup(const std::string& name, const LookupRepeater::AttemptHandler& handler) {
   if (mirrors_.can_look_up_name()) {
     mirrors_.look_up_name(name, handler);
     return;
@@ -228,7 +235,13 @@ void FetchJob::look_up_name(const std::string& name, const RecordHandler& handle
   const auto finish_lookup = [this, handler](TimePoint now, const RecordPointer& record) {
     are_all_routers_isolated_ = !record && lookup_->has_only_isolated_routers();
     resolver_->restart_request();
-    handler(now, record);
+    if (record || !lookup_->has_only_silent_routers()) {
+      handler(now, record);
+      return;
+    }
+    // A router that returns needs the whole timeout to ask its upstream.
+    if (lookup_repeater_.is_running()) lookup_->cancel_lookup();
+    handler(now, make_error(ErrorCode::kUnavailable, "no router responds"));
   };
   lookup_->look_up_name(name, [this, name, finish_lookup](TimePoint now, const RecordPointer& record) {
     if (record || !lookup_->has_only_isolated_routers() || are_all_routers_isolated_) {
@@ -374,6 +387,7 @@ void FetchJob::cancel_requests() {
   for (const ContentId& content_id : requested_contents_) cancel_content(content_id);
   optional_requests_.clear();
   if (lookup_->is_running()) resolver_->restart_request();
+  lookup_repeater_.cancel_lookup();
   lookup_->cancel_lookup();
   mirrors_.cancel_lookup();
 }
@@ -396,7 +410,12 @@ FetchProgress FetchJob::get_progress() const {
 
 TimePoint FetchJob::poll_name_requests(TimePoint now) {
   if (paths_->is_paused()) return kNoDeadline;
-  const TimePoint deadline = std::min({presenter_->poll(now), lookup_->poll(now)});
+  TimePoint deadline = std::min({presenter_->poll(now), lookup_->poll(now)});
+  if (const Result<TimePoint> retry_time = lookup_repeater_.poll(now, timeout_)) {
+    deadline = std::min(deadline, *retry_time);
+  } else if (!result_) {
+    fail_as_unavailable(retry_time.error().message);
+  }
   return lookup_->is_running() ? deadline : std::min(deadline, resolver_->poll(now));
 }
 
@@ -407,7 +426,8 @@ bool FetchJob::is_waiting_at_router() const {
 TimePoint FetchJob::poll_requests(TimePoint now) {
   const bool needs_record = !manifest_ || phase_ == Phase::kConfirming || phase_ == Phase::kWaiting;
   const bool needs_routers =
-      requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path();
+      lookup_repeater_.has_failed_attempt() ||
+      (requested_count_ > 0 ? !output_->is_backlogged() : needs_record && !resolver_->has_current_path());
   const TimePoint mirror_deadline = mirrors_.poll(
       now, {needs_routers, requested_count_ + announced_count_.value_or(0), is_waiting_at_router()});
   if (const Error* refusal = mirrors_.find_refusal(); refusal != nullptr && !manifest_)

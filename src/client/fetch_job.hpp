@@ -5,6 +5,7 @@
 
 #include "client/client_connection.hpp"
 #include "client/fetch_output.hpp"
+#include "client/lookup_repeater.hpp"
 #include "client/mirror_set.hpp"
 
 namespace rankcast {
@@ -62,6 +63,10 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
   void request_optional_generation(const std::shared_ptr<const Manifest>& content,
                                    GenerationIndex index) override;
   void look_up_name(const std::string& name, const RecordHandler& handler) override;
+  void look_up_required_name(const std::string& name, const RecordHandler& handler) override {
+    lookup_repeater_.look_up_name(name, handler);
+  }
+  void attempt_lookup(const std::string& name, const LookupRepeater::AttemptHandler& handler);
   [[nodiscard]] bool overrides_stored_record() const override { return overrides_stored_record_; }
   [[nodiscard]] uint64_t get_sequence_number() const override {
     return resolver_->get_resolution().sequence_number;
@@ -112,6 +117,7 @@ class FetchJob final : private FetchOutputListener, private MirrorListener {
   Consumer* consumer_;
   PathSet* paths_;
   MirrorSet mirrors_;
+  LookupRepeater lookup_repeater_{std::bind_front(&FetchJob::attempt_lookup, this)};
 
   std::shared_ptr<const Manifest> manifest_;
   Resolution resolution_;

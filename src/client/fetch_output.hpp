@@ -72,6 +72,12 @@ class FetchOutputListener {
     handler({}, nullptr);
   }
 
+  /// Like look_up_name(), but nullptr means that a server has answered without the record. If none answers,
+  /// the fetch fails after its timeout.
+  virtual void look_up_required_name(const std::string& name, const RecordHandler& handler) {
+    look_up_name(name, handler);
+  }
+
   /// Returns the sequence number of the record that has supplied the current content, or 0 if it is unknown.
   [[nodiscard]] virtual uint64_t get_sequence_number() const { return 0; }
 

@@ -188,19 +188,22 @@ void MirrorSet::discard_records() {
   resolver_->set_mirror_support(MirrorSupport::kNone);
 }
 
-void MirrorSet::look_up_name(const std::string& name, const NameLookup::RecordHandler& handler) {
-  continue_lookup(find_usable_mirror(0), name, handler);
+void MirrorSet::look_up_name(const std::string& name, const LookupRepeater::AttemptHandler& handler) {
+  continue_lookup(find_usable_mirror(0), name, handler, nullptr);
 }
 
 void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
-                                const NameLookup::RecordHandler& handler) {
+                                const LookupRepeater::AttemptHandler& handler,
+                                const Result<RecordPointer>& result) {
   const auto handle_answer = [=, this](TimePoint now, const Result<MirrorAnswer>& answer) {
+    const Result<RecordPointer> next_result =
+        !answer && answer.error().code == ErrorCode::kUnavailable ? tl::unexpected(answer.error()) : result;
     if (answer && query_.trust_store->verify_record(answer->records.front(), RecordStage::kCommitted)) {
       handler(now, std::make_shared<const NameRecord>(answer->records.front()));
     } else if (const size_t next_index = find_usable_mirror(mirror_index + 1); next_index < mirrors_.size()) {
-      continue_lookup(next_index, name, handler);
+      continue_lookup(next_index, name, handler, next_result);
     } else {
-      handler(now, nullptr);
+      handler(now, next_result);
     }
   };
   lookup_request_ = mirrors_[mirror_index].get_source().request_record(

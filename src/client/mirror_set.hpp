@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/client_connection.hpp"
+#include "client/lookup_repeater.hpp"
 #include "client/mirror_path.hpp"
 
 namespace rankcast {
@@ -34,8 +35,9 @@ class MirrorSet {
     return replaces_routers_ && find_usable_mirror(0) < mirrors_.size();
   }
 
-  /// Like NameLookup. It asks one mirror after the other, and requires can_look_up_name().
-  void look_up_name(const std::string& name, const NameLookup::RecordHandler& handler);
+  /// Like NameLookup. It asks one mirror after the other, and requires can_look_up_name(). It fails if no
+  /// mirror has the record, and the request to one has failed.
+  void look_up_name(const std::string& name, const LookupRepeater::AttemptHandler& handler);
   void cancel_lookup() { lookup_request_.reset(); }
 
   /// Returns why the console lacks the key of a restricted name, while only mirrors could supply that.
@@ -60,7 +62,7 @@ class MirrorSet {
   /// If `mirror` works and is idle, moves to it one request with which a much slower one delays the fetch.
   void take_slow_requests(TimePoint now, MirrorPath& mirror, size_t remaining_count);
   void continue_lookup(size_t mirror_index, const std::string& name,
-                       const NameLookup::RecordHandler& handler);
+                       const LookupRepeater::AttemptHandler& handler, const Result<RecordPointer>& result);
 
   /// Returns the index of the first mirror that has the record of the fetch, or the number of mirrors.
   [[nodiscard]] size_t find_usable_mirror(size_t first_index) const;

@@ -47,6 +47,11 @@ bool NameLookup::has_only_isolated_routers() const {
   return has_reply;
 }
 
+bool NameLookup::has_only_silent_routers() const {
+  return !has_responsive_path() &&
+         std::ranges::none_of(get_paths(), [](const auto& item) { return item.second.has_final_reply; });
+}
+
 Result<> NameLookup::accept_rows(const DirectoryReply& reply) {
   const std::string& name = get_request().reference.name;
   for (const auto& [record, holders] : reply.rows) {

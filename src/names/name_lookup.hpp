@@ -20,6 +20,9 @@ class NameLookup final : public DirectoryClient {
 
   /// Returns whether each answer to the last lookup has come from a router without a route to an origin.
   [[nodiscard]] bool has_only_isolated_routers() const;
+
+  /// Returns whether no router has answered the last lookup, or still responds.
+  [[nodiscard]] bool has_only_silent_routers() const;
   void cancel_lookup();
 
   /// Asks every path again, with a new timeout.

@@ -185,6 +185,9 @@ class PreloadReader final : public FileOutput, private FetchOutputListener {
   void look_up_name(const std::string& name, const RecordHandler& handler) override {
     listener_->look_up_name(name, handler);
   }
+  void look_up_required_name(const std::string& name, const RecordHandler& handler) override {
+    listener_->look_up_required_name(name, handler);
+  }
   [[nodiscard]] uint64_t get_sequence_number() const override { return listener_->get_sequence_number(); }
 
   [[nodiscard]] uint64_t get_downloaded_bytes() const override { return listener_->get_downloaded_bytes(); }

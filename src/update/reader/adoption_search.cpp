@@ -13,7 +13,8 @@ void AdoptionSearch::add_bases(const Pack& version) {
     }
     try_next_candidate();
   };
-  remote_->get_rollback().fetch_waypoints(locate_bases_record(version), add_candidates);
+  remote_->get_rollback().fetch_waypoints(locate_bases_record(version), add_candidates,
+                                          LookupKind::kRequired);
 }
 
 void AdoptionSearch::try_next_candidate() {

@@ -112,7 +112,8 @@ void EarlierRecordSearch::look_up_next_candidate() {
   const Candidate candidate = candidates_.back();
   candidates_.pop_back();
   remote_->get_rollback().look_up_content(
-      candidate.version.name, [=, this](const std::shared_ptr<const Manifest>& content) {
+      candidate.version.name,
+      [=, this](const std::shared_ptr<const Manifest>& content) {
         if (content && content->content_id == candidate.version.content_id.value_or(content->content_id) &&
             content->format == ContentFormat::kTree && !content->is_embargoed() && content->size_bytes > 0) {
           fetch_file_table(content, candidate.record == nullptr);
@@ -122,7 +123,8 @@ void EarlierRecordSearch::look_up_next_candidate() {
         tasks_->run_task(
             DiskQueue::kScanAndCommit, [] { return Result<>(); },
             [this](TimePoint /*now*/) { look_up_next_candidate(); });
-      });
+      },
+      LookupKind::kRequired);
 }
 
 void EarlierRecordSearch::fetch_file_table(const std::shared_ptr<const Manifest>& content,

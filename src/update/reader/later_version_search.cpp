@@ -43,7 +43,7 @@ void LaterVersionSearch::look_up_candidate() {
     report_candidate([] { return Result<>(); });
     return;
   }
-  target_->get_fetcher().get_listener().look_up_name(
+  target_->get_fetcher().get_listener().look_up_required_name(
       candidates_.front().name,
       [this](TimePoint /*now*/, const RecordPointer& record) { handle_record(record); });
 }

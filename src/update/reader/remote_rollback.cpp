@@ -7,24 +7,28 @@
 namespace rankcast {
 
 void RemoteRollback::look_up_content(
-    const std::string& name, const std::function<void(const std::shared_ptr<const Manifest>&)>& handler) {
+    const std::string& name, const std::function<void(const std::shared_ptr<const Manifest>&)>& handler,
+    LookupKind kind) {
   const auto [entry, is_new] = contents_.try_emplace(name);
-  if (!is_new || !validate_name(name)) {
+  if (entry->second || (!is_new && kind == LookupKind::kOptional) || !validate_name(name)) {
     handler(entry->second);
     return;
   }
-  fetcher_->get_listener().look_up_name(
-      name, [handler, &content = entry->second](TimePoint /*now*/, const RecordPointer& record) {
-        if (record) content = share_manifest(record);
-        handler(content);
-      });
+  const auto handle_record = [handler, &content = entry->second](TimePoint /*now*/,
+                                                                 const RecordPointer& record) {
+    if (record) content = share_manifest(record);
+    handler(content);
+  };
+  FetchOutputListener& listener = fetcher_->get_listener();
+  kind == LookupKind::kRequired ? listener.look_up_required_name(name, handle_record)
+                                : listener.look_up_name(name, handle_record);
 }
 
-void RemoteRollback::fetch_waypoints(const RecordLocation& location, const WaypointHandler& handler) {
-  look_up_content(location.name, [=, this](const std::shared_ptr<const Manifest>& content) {
-    const auto [entry, is_new] = records_.try_emplace(location.name);
-    WaypointRecord& record = entry->second;
-    if (!content || !is_new) {
+void RemoteRollback::fetch_waypoints(const RecordLocation& location, const WaypointHandler& handler,
+                                     LookupKind kind) {
+  const auto fetch_record = [=, this](const std::shared_ptr<const Manifest>& content) {
+    WaypointRecord& record = records_[location.name];
+    if (!content || record.pack.content) {
       handler(record.waypoints);
       return;
     }
@@ -34,7 +38,8 @@ void RemoteRollback::fetch_waypoints(const RecordLocation& location, const Waypo
     };
     fetcher_->fetch_frames({{&record.pack, {0, content->size_bytes}}}, parse_record,
                            [handler, &record](TimePoint /*now*/) { handler(record.waypoints); });
-  });
+  };
+  look_up_content(location.name, fetch_record, kind);
 }
 
 void RemoteRollback::find_delta(const Pack& target, const VersionIdentity& source,

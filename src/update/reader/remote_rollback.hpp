@@ -24,7 +24,12 @@ struct RollbackRoute {
   std::optional<VersionIdentity> base;
 };
 
-/// Each method starts batches of the FrameFetcher. No name is looked up twice.
+enum class LookupKind : uint8_t {
+  kOptional,  ///< The record only saves a download, so a failure counts as its absence.
+  kRequired,  ///< See FetchOutputListener::look_up_required_name().
+};
+
+/// Each method starts batches of the FrameFetcher. No optional lookup is repeated.
 class RemoteRollback {
  public:
   using DeltaHandler = std::function<void(RollbackDelta*)>;
@@ -47,11 +52,13 @@ class RemoteRollback {
   void find_route_to_base(const VersionIdentity& installed, const RouteHandler& handler);
 
   /// `handler` receives an empty list if the record is missing.
-  void fetch_waypoints(const RecordLocation& location, const WaypointHandler& handler);
+  void fetch_waypoints(const RecordLocation& location, const WaypointHandler& handler,
+                       LookupKind kind = LookupKind::kOptional);
 
   /// `handler` receives nullptr unless `name` is published.
   void look_up_content(const std::string& name,
-                       const std::function<void(const std::shared_ptr<const Manifest>&)>& handler);
+                       const std::function<void(const std::shared_ptr<const Manifest>&)>& handler,
+                       LookupKind kind = LookupKind::kOptional);
 
  private:
   /// A version to which deltas lead. Its index is either known, or in `index_frame`.
