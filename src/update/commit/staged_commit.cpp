@@ -185,7 +185,7 @@ Result<> commit_staged_versions(const StateDirectory& state, StagingLocations& l
 }  // namespace
 
 Result<bool> commit_due_versions(const StateDirectory& state, StagingLocations& locations) {
-  const Result<bool> is_due = has_due_version(state.get_file_system(), state.get_output_path());
+  Result<bool> is_due = has_due_version(state.get_file_system(), state.get_output_path());
   if (is_due != true) return is_due;
   ContentReference withdrawn_version;
   auto versions = remove_withdrawn_versions(state, withdrawn_version);
