@@ -65,6 +65,9 @@ class MirrorSource {
   virtual MirrorRequest request_range(size_t connection_index, const MirrorRangeQuery& query,
                                       GenerationHandler handle_generation, EndHandler handle_end) = 0;
 
+  /// Returns the difference of the system clock and the node's clock, which grows during a system suspend.
+  [[nodiscard]] virtual Duration get_clock_offset() const { return {}; }
+
   /// The totals of all requests, without TLS and TCP.
   [[nodiscard]] virtual uint64_t get_received_bytes() const = 0;
   [[nodiscard]] virtual uint64_t get_sent_bytes() const = 0;

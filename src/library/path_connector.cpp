@@ -79,7 +79,14 @@ Result<> PathConnector::add_path(const Path& path) {
       return socket_index ? proxy_->describe_error(*socket_index) : "";
     };
   }
-  return update_connection(get_current_time(), node_->add_path(std::move(options)));
+  const PathIndex index = node_->add_path(std::move(options));
+  if (!is_mirror_path(path)) return update_connection(get_current_time(), index);
+  if (path.interface_name.empty() && path.source_address.empty()) return {};
+  // A mirror opens its own sockets, so this one only shows whether the interface or address exists.
+  return loop_
+      ->open_socket({select_source_address(path, {}), path.source_address.empty() ? path.interface_name : ""},
+                    std::nullopt)
+      .map([this](uint16_t socket_index) { loop_->remove_socket(socket_index); });
 }
 
 void PathConnector::remove_path(PathIndex index) {

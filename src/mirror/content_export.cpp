@@ -134,7 +134,7 @@ Result<> ContentExport::store_state(const HoleState& state) {
 
 Result<GenerationSet> ContentExport::prepare_object(GenerationRange object, const HoleState& old_state) {
   const std::filesystem::path path = root_ / files_.get_object_path(object.begin);
-  const GenerationSet published = list_published(object);
+  GenerationSet published = list_published(object);
   const auto status = file_system_->get_status(path);
   RANKCAST_RETURN_IF_ERROR(status);
   if (!*status) return published;

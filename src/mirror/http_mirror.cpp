@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <thread>
 
 #include "coding/generation.hpp"
 #include "mirror/mirror_format.hpp"
@@ -13,6 +14,10 @@ namespace {
 
 /// Records have their own connection, after those of the generations.
 constexpr size_t kRecordConnectionIndex = kMirrorConnectionCount;
+
+constexpr int kMaxTargetRetryCount = 3;
+constexpr Duration kFirstTargetRetryDelay = 250ms;
+constexpr Duration kTargetRetryPollInterval = 10ms;
 
 /// The hash pages of 16 GB, in 2 MiB.
 constexpr size_t kMaxCachedPageCount = 256;
@@ -165,7 +170,8 @@ struct ContentDownloader {
 class HttpMirror final : public MirrorSource {
  public:
   HttpMirror(NodeLoop& loop, HttpOptions options) : loop_(&loop), options_(std::move(options)) {
-    while (connections_.size() <= kRecordConnectionIndex) connections_.emplace_back(options_, traffic_);
+    while (connections_.size() <= kRecordConnectionIndex)
+      connections_.emplace_back(options_, traffic_, server_state_);
   }
 
   MirrorRequest request_record(const MirrorRecordQuery& query, RecordHandler handler) override {
@@ -209,6 +215,9 @@ class HttpMirror final : public MirrorSource {
   }
 
   [[nodiscard]] bool ignores_ranges() const override { return traffic_.has_ignored_range; }
+  [[nodiscard]] Duration get_clock_offset() const override {
+    return std::chrono::microseconds(get_unix_timestamp()) - get_current_time().time_since_epoch();
+  }
   [[nodiscard]] uint64_t get_received_bytes() const override { return traffic_.received_bytes; }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return traffic_.sent_bytes; }
 
@@ -232,9 +241,18 @@ class HttpMirror final : public MirrorSource {
                                        const std::atomic<bool>& is_cancelled) {
     MirrorAnswer answer{.expiry_time = kNoDeadline};
     for (std::string name = query.name; answer.records.size() < 2;) {
-      const Result<MirrorRecord> record = download_record(query, name, is_cancelled);
+      Result<MirrorRecord> record = download_record(query, name, is_cancelled);
+      // A rate limiter can refuse the request that follows the channel's, and would do so in each retry.
+      for (int count = 0; count < kMaxTargetRetryCount && !answer.records.empty() && !record &&
+                          record.error().code == ErrorCode::kUnavailable;
+           ++count) {
+        const TimePoint retry_time = get_current_time() + (kFirstTargetRetryDelay * (1 << count));
+        while (!is_cancelled && get_current_time() < retry_time)
+          std::this_thread::sleep_for(kTargetRetryPollInterval);
+        record = download_record(query, name, is_cancelled);
+      }
       RANKCAST_RETURN_IF_ERROR(record);
-      const uint64_t lifetime_us = record->expiry_time - std::min(record->expiry_time, get_unix_timestamp());
+      const uint64_t lifetime_us = record->expiry_time - std::min(record->expiry_time, get_record_time());
       const std::chrono::microseconds lifetime(std::min<uint64_t>(lifetime_us, kMaxMirrorDuration / 1us));
       answer.expiry_time = std::min(answer.expiry_time, get_current_time() + lifetime);
       answer.max_wait = record->max_wait;
@@ -255,12 +273,21 @@ class HttpMirror final : public MirrorSource {
     const Result<Bytes> bytes = download_file(connections_[kRecordConnectionIndex], file.get_path(),
                                               kMaxMirrorRecordBytes, "record of " + name, is_cancelled);
     RANKCAST_RETURN_IF_ERROR(bytes);
-    return file.open_record(*bytes, *query.trust_store, get_unix_timestamp());
+    Result<MirrorRecord> record = file.open_record(*bytes, *query.trust_store, get_record_time());
+    if (!record) connections_[kRecordConnectionIndex].reject_response();
+    return record;
+  }
+
+  /// The server's clock can only shorten the life of a record, which a slow clock of the console would
+  /// extend.
+  [[nodiscard]] uint64_t get_record_time() const {
+    return std::max(get_unix_timestamp(), connections_[kRecordConnectionIndex].get_server_time());
   }
 
   NodeLoop* loop_;
   HttpOptions options_;
   HttpTraffic traffic_;
+  HttpServerState server_state_;
   PageCache pages_;
   KeyCache keys_;
   std::vector<HttpConnection> connections_;

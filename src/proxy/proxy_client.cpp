@@ -1,12 +1,11 @@
 #include "proxy/proxy_client.hpp"
 
 #include "proxy/tunnel_socket.hpp"
-#include "runtime/platform.hpp"
 
 namespace rankcast {
 namespace {
 
-constexpr Duration kLookupInterval = 2s;
+constexpr int kMinServerErrorStatus = 500;
 
 }  // namespace
 
@@ -23,10 +22,11 @@ std::unique_ptr<StreamSocket> ProxyClient::open_tunnel(TimePoint now, const Netw
                                                        const std::string& host,
                                                        const SocketConnector& connect_socket) {
   Link& link = links_[path.socket_index];
-  update_addresses(now, link.is_unanswered);
-  if (!addresses_ || addresses_->empty()) {
-    set_error(link, addresses_ ? "has no address yet" : "has no address: " + addresses_.error().message);
-    link.is_unanswered = true;
+  lookup_.update_addresses(now, link.has_failed);
+  const HostLookup::Addresses& addresses = lookup_.get_addresses();
+  if (!addresses || addresses->empty()) {
+    set_error(link, addresses ? "has no address yet" : "has no address: " + addresses.error().message);
+    link.has_failed = true;
     return nullptr;
   }
   Backoff& backoff = link.backoffs[path.remote];
@@ -35,14 +35,14 @@ std::unique_ptr<StreamSocket> ProxyClient::open_tunnel(TimePoint now, const Netw
 
   const std::string target =
       host.empty() ? path.remote.to_string() : fmt::format("{}:{}", host, path.remote.port);
-  const bool was_unanswered = std::exchange(link.is_unanswered, true);
-  if (was_unanswered && backoff.attempt_count > 1) ++link.address_index;
+  const bool had_failed = std::exchange(link.has_failed, true);
+  if (had_failed && backoff.attempt_count > 1) ++link.address_index;
   // The cause of an earlier failure says more than the absence of this response.
   if (backoff.attempt_count == 1 && (link.error_message.empty() || link.backoffs.size() == 1))
     set_error(link, fmt::format("has not answered CONNECT {}", target));
-  for (size_t count = 0; count < addresses_->size(); ++count, ++link.address_index) {
+  for (size_t count = 0; count < addresses->size(); ++count, ++link.address_index) {
     std::unique_ptr<StreamSocket> socket =
-        connect_socket((*addresses_)[link.address_index % addresses_->size()]);
+        connect_socket((*addresses)[link.address_index % addresses->size()]);
     if (!socket) continue;
     return make_tunnel_socket(
         std::move(socket), *settings_.proxy,
@@ -55,37 +55,12 @@ std::unique_ptr<StreamSocket> ProxyClient::open_tunnel(TimePoint now, const Netw
   return nullptr;
 }
 
-void ProxyClient::update_addresses(TimePoint now, bool is_outdated) {
-  const std::string address = settings_.proxy.value_or(HttpProxy{}).address;
-  if (lookup_.valid()) {
-    if (lookup_.wait_for(0s) != std::future_status::ready) return;
-    if (LookupResult result = lookup_.get(); result || !addresses_ || addresses_->empty())
-      addresses_ = std::move(result);
-  }
-  if (now < next_lookup_time_ || (!is_outdated && next_lookup_time_ != TimePoint::min())) return;
-  next_lookup_time_ = now + kLookupInterval;
-  if (parse_ip_address(parse_host_and_port(address)->host)) {
-    addresses_ = resolve_addresses(address);
-    return;
-  }
-  // A lookup cannot be interrupted, so its thread can outlive this object.
-  const auto task =
-      std::make_shared<std::packaged_task<LookupResult()>>([address] { return resolve_addresses(address); });
-  try {
-    std::future<LookupResult> lookup = task->get_future();
-    get_platform().start_thread("rankcast-dns", [task] { (*task)(); })->detach();
-    lookup_ = std::move(lookup);
-  } catch (const std::system_error& error) {
-    addresses_ = make_error(ErrorCode::kOther, "cannot start a thread for its lookup: {}", error.what());
-  }
-}
-
 void ProxyClient::handle_response(Link& link, const std::string& target, const Result<int>& status) const {
   if (!status) {
     set_error(link, status.error().message);
     return;
   }
-  link.is_unanswered = false;
+  link.has_failed = *status >= kMinServerErrorStatus;
   link.error_message = is_success_status(*status)
                            ? ""
                            : describe_tunnel_refusal(settings_.proxy.value_or(HttpProxy{}), target, *status);

@@ -1,10 +1,10 @@
 // Opens the tunnels of one loop through an HTTP proxy, at a rate that a shared proxy tolerates.
 #pragma once
 
-#include <future>
 #include <map>
 
 #include "base/rate_limiter.hpp"
+#include "proxy/host_lookup.hpp"
 #include "proxy/proxy_settings.hpp"
 #include "runtime/connection_proxy.hpp"
 
@@ -30,8 +30,6 @@ class ProxyClient final : public ConnectionProxy {
                                             const SocketConnector& connect_socket) override;
 
  private:
-  using LookupResult = Result<std::vector<SocketAddress>>;
-
   struct Backoff {
     TimePoint end_time = TimePoint::min();
     int attempt_count = 0;
@@ -40,21 +38,17 @@ class ProxyClient final : public ConnectionProxy {
   struct Link {
     std::map<SocketAddress, Backoff> backoffs;  ///< By router.
     std::string error_message;
-    size_t address_index = 0;    ///< Into `addresses_`, modulo their count.
-    bool is_unanswered = false;  ///< The proxy has sent no response since the last attempt.
+    size_t address_index = 0;  ///< Into the addresses of the proxy, modulo their count.
+    bool has_failed = false;   ///< The last attempt has had no response, or a server error.
   };
 
-  /// Takes the result of the proxy's DNS lookup, and starts another one if `is_outdated`.
-  void update_addresses(TimePoint now, bool is_outdated);
   void handle_response(Link& link, const std::string& target, const Result<int>& status) const;
   void set_error(Link& link, std::string_view cause) const;
 
   ProxySettings settings_;
   std::map<uint16_t, Link> links_;
   RateLimiter rate_limiter_;
-  LookupResult addresses_;  ///< Of the proxy. Empty until the first lookup has ended.
-  std::future<LookupResult> lookup_;
-  TimePoint next_lookup_time_ = TimePoint::min();
+  HostLookup lookup_{settings_.proxy.value_or(HttpProxy{}).address};
 };
 
 }  // namespace rankcast

@@ -20,25 +20,10 @@ constexpr std::string_view kLoopbackHosts = "localhost,127.0.0.0/8,::1";
 constexpr IpPrefix kDiscardPrefix{.address = {{0x01, 0x00}}, .length = 64};
 
 /// Returns the name and the value of the first variable that is not blank, or two empty strings.
-std::pair<std::string, std::string> read_first_variable(std::initializer_list<const char*> names) {
+ProxySettings::Source read_first_variable(std::initializer_list<const char*> names) {
   for (const char* name : names) {
     const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): the library changes no variable.
     if (value != nullptr && !trim_text(value).empty()) return {name, std::string(trim_text(value))};
-  }
-  return {};
-}
-
-/// Returns the name of a proxy variable whose credentials have an unencoded delimiter, or an empty string.
-std::string find_ambiguous_variable() {
-  for (const char* name : {"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"}) {
-    const std::string url = read_first_variable({name}).second;
-    const size_t scheme_end = url.find("://");
-    const size_t credentials_end = url.rfind('@');
-    if (credentials_end != std::string::npos &&
-        url.find_first_of(
-            "/?#@", scheme_end != std::string::npos && scheme_end == url.find(':') ? scheme_end + 3 : 0) <
-            credentials_end)
-      return name;
   }
   return {};
 }
@@ -80,14 +65,19 @@ std::vector<std::string_view> split_no_proxy_list(std::string_view list) {
   return entries;
 }
 
-/// libcurl accepts a '*' only as the whole list.
-std::string format_curl_no_proxy_list(std::string_view list) {
-  std::string text;
-  for (const std::string_view entry : split_no_proxy_list(list)) {
-    if (entry == "*") return "*";
-    text += fmt::format("{}{}", text.empty() ? "" : ",", entry.substr(entry.starts_with("*.") ? 1 : 0));
-  }
-  return text;
+Result<UrlEndpoint> parse_endpoint(const std::string& url, std::string_view default_http_port) {
+  RANKCAST_RETURN_IF_ERROR(load_curl_library());
+  const CurlLibrary& curl = get_curl_library();
+  const std::unique_ptr<CURLU, decltype(curl.url_cleanup)> handle(curl.url(), curl.url_cleanup);
+  if (!handle ||
+      curl.url_set(handle.get(), CURLUPART_URL, url.c_str(), CURLU_NON_SUPPORT_SCHEME) != CURLUE_OK)
+    return make_error(ErrorCode::kUnavailable, "the URL is malformed");
+  UrlEndpoint endpoint{to_lowercase(get_url_part(handle.get(), CURLUPART_SCHEME).value_or("")),
+                       get_url_part(handle.get(), CURLUPART_HOST).value_or("")};
+  std::string_view default_port = endpoint.scheme == "http" ? default_http_port : kDefaultProxyPort;
+  if (endpoint.scheme == "https") default_port = "443";
+  endpoint.port = get_url_part(handle.get(), CURLUPART_PORT).value_or(std::string(default_port));
+  return endpoint;
 }
 
 }  // namespace
@@ -118,6 +108,26 @@ Result<HttpProxy> parse_proxy_url(std::string_view url) {
   return proxy;
 }
 
+Result<UrlEndpoint> parse_url_endpoint(const std::string& url) { return parse_endpoint(url, "80"); }
+
+Result<std::optional<MirrorProxy>> ProxySettings::select_mirror_proxy(const UrlEndpoint& server) const {
+  const Source& source = server.scheme == "https" ? https_mirror_source : http_mirror_source;
+  if (source.url.empty() || is_host_in_no_proxy_list(mirror_no_proxy_list, server.host)) return std::nullopt;
+  const bool has_scheme =
+      source.url.find("://") == source.url.find(':') && source.url.find(':') != std::string::npos;
+  const std::string url = has_scheme ? source.url : "http://" + source.url;
+  const Result<UrlEndpoint> endpoint = parse_endpoint(url, kDefaultProxyPort);
+  // After an unencoded delimiter, a part of the password would be read as the host or port.
+  const size_t credentials_end = url.rfind('@');
+  if (endpoint && (credentials_end == std::string::npos ||
+                   url.find_first_of("/?#@", url.find("://") + 3) == credentials_end))
+    return MirrorProxy{url, *endpoint};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the proxy URL in the variable {} is malformed; percent-encode its user name and password",
+      source.variable_name);
+}
+
 bool is_host_in_no_proxy_list(std::string_view list, std::string_view host) {
   const Result<IpAddress> address = parse_ip_address(host);
   const std::string domain = normalize_domain(host);
@@ -129,19 +139,22 @@ bool is_host_in_no_proxy_list(std::string_view list, std::string_view host) {
 
 Result<ProxySettings> load_proxy_settings(std::string_view option) {
   option = trim_text(option);
-  if (to_lowercase(option) == kNoProxyOption) return ProxySettings{.is_from_option = true};
-  ProxySettings settings{.no_proxy_list = read_first_variable({"no_proxy", "NO_PROXY"}).second};
-  settings.curl_no_proxy_list = format_curl_no_proxy_list(settings.no_proxy_list);
+  if (to_lowercase(option) == kNoProxyOption) return ProxySettings{};
+  ProxySettings settings{.no_proxy_list = read_first_variable({"no_proxy", "NO_PROXY"}).url};
+  settings.mirror_no_proxy_list = settings.no_proxy_list;
   if (!option.empty()) {
     const Result<HttpProxy> proxy = parse_proxy_url(option);
     if (!proxy)
       return make_error(proxy.error().code, "cannot use the proxy option: {}", proxy.error().message);
     settings.proxy = *proxy;
-    settings.is_from_option = true;
+    settings.http_mirror_source.url = settings.https_mirror_source.url = proxy->url;
     return settings;
   }
-  settings.ambiguous_variable_name = find_ambiguous_variable();
-  const auto [name, url] = read_first_variable({"https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"});
+  // A web server sets HTTP_PROXY for its CGI programs from a field of the request, so that is not read.
+  settings.http_mirror_source = read_first_variable({"http_proxy", "all_proxy", "ALL_PROXY"});
+  settings.https_mirror_source =
+      read_first_variable({"https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"});
+  const auto& [name, url] = settings.https_mirror_source;
   if (url.empty()) return settings;
   settings.no_proxy_list += fmt::format(",{}", kLoopbackHosts);
   // Other programs share the variable, and may support its scheme. It must not prevent a fetch over UDP.

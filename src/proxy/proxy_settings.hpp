@@ -24,15 +24,38 @@ Result<HttpProxy> parse_proxy_url(std::string_view url);
 /// `list` has the syntax of no_proxy. `host` is a DNS name or an IP address without brackets.
 bool is_host_in_no_proxy_list(std::string_view list, std::string_view host);
 
-struct ProxySettings {
-  std::optional<HttpProxy> proxy;
-  std::string no_proxy_list;
-  std::string curl_no_proxy_list;  ///< Only the entries of the variable, in the syntax of libcurl.
-  std::string error_message;       ///< Why an environment variable is ignored.
-  bool is_from_option = false;
+struct UrlEndpoint {
+  std::string scheme;  ///< In lowercase.
+  std::string host;    ///< An IPv6 address has brackets.
+  std::string port;    ///< The default for a scheme other than http and https is that of a proxy.
 
-  /// Set if libcurl can take a part of the password in that variable for a host or port, and quote it.
-  std::string ambiguous_variable_name;
+  [[nodiscard]] std::string get_address() const { return host + ':' + port; }
+};
+
+/// The error is kUnavailable, and does not quote `url`.
+Result<UrlEndpoint> parse_url_endpoint(const std::string& url);
+
+/// A proxy of any scheme that libcurl supports.
+struct MirrorProxy {
+  std::string url;
+  UrlEndpoint endpoint;
+};
+
+struct ProxySettings {
+  struct Source {
+    std::string variable_name;  ///< Empty for the option.
+    std::string url;            ///< Empty for no proxy.
+  };
+
+  std::optional<HttpProxy> proxy;  ///< For routers. So are the next two.
+  std::string no_proxy_list;
+  std::string error_message;  ///< Why an environment variable is ignored.
+  Source http_mirror_source;
+  Source https_mirror_source;
+  std::string mirror_no_proxy_list;
+
+  /// Returns the proxy for a request to `server`, if it has one.
+  [[nodiscard]] Result<std::optional<MirrorProxy>> select_mirror_proxy(const UrlEndpoint& server) const;
 
   /// `host` is a DNS name or an IP address without brackets.
   [[nodiscard]] bool is_used_for(std::string_view host) const {

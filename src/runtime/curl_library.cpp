@@ -76,6 +76,7 @@ Result<CurlLibrary> load_curl_functions() {
   load_function(curl.url_set, "curl_url_set");
   load_function(curl.url_get, "curl_url_get");
   load_function(curl.url_cleanup, "curl_url_cleanup");
+  load_function(curl.getdate, "curl_getdate");
   load_function(curl.free, "curl_free");
   if (!result) return make_error(ErrorCode::kUnavailable, "cannot load libcurl: {}", result.error().message);
   CURLcode code = CURLE_FAILED_INIT;

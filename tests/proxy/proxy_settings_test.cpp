@@ -58,11 +58,36 @@ TEST(ProxySettingsTest, OptionPrecedesTheVariables) {
   EXPECT_EQ(get_address("none"), "");
 }
 
-TEST(ProxySettingsTest, ConvertsTheNoProxyListForLibcurl) {
-  for (const auto& [list, expected_list] :
-       {std::pair(" *.corp a.test,,10.0.0.0/8\r", ".corp,a.test,10.0.0.0/8"), {"a.test, *", "*"}, {"", ""}}) {
-    set_proxy_variables({{"https_proxy", "proxy.test:1"}, {"no_proxy", list}});
-    EXPECT_EQ(load_proxy_settings("").value().curl_no_proxy_list, expected_list);
+/// Returns the address of the proxy, an empty string for none, or the error.
+std::string describe_mirror_proxy(const std::string& url) {
+  const auto proxy = load_proxy_settings("").value().select_mirror_proxy(parse_url_endpoint(url).value());
+  if (!proxy) return proxy.error().message;
+  return *proxy ? (*proxy)->endpoint.get_address() : "";
+}
+
+TEST(ProxySettingsTest, AppliesTheNoProxyListToMirrors) {
+  set_proxy_variables(
+      {{"https_proxy", "proxy.test:1"}, {"no_proxy", " *.corp a.test,,10.0.0.0/8,fd00::/8\r"}});
+  for (const char* url :
+       {"https://cdn.corp", "https://a.test:8443/games", "https://10.1.2.3", "https://[fd00::1]"})
+    EXPECT_EQ(describe_mirror_proxy(url), "") << url;
+  EXPECT_EQ(describe_mirror_proxy("https://b.test"), "proxy.test:1");
+  set_proxy_variables({{"https_proxy", "proxy.test:1"}, {"no_proxy", "a.test, *"}});
+  EXPECT_EQ(describe_mirror_proxy("https://b.test"), "");
+}
+
+TEST(ProxySettingsTest, SelectsTheProxyOfAMirrorByItsScheme) {
+  set_proxy_variables({{"https_proxy", "https://a.test"}, {"all_proxy", "socks5://user:p%40@b.test"}});
+  EXPECT_EQ(describe_mirror_proxy("https://cdn.test"), "a.test:443");
+  EXPECT_EQ(describe_mirror_proxy("http://cdn.test"), "b.test:1080");
+}
+
+TEST(ProxySettingsTest, QuotesNoPartOfAnUnencodedPasswordForAMirror) {
+  for (const char* url : {"http://user:4711/x@a.test", "user:x@4711.test/y@a.test", "user:4711#@a.test:1"}) {
+    set_proxy_variables({{"https_proxy", url}});
+    const std::string text = describe_mirror_proxy("https://cdn.test");
+    EXPECT_TRUE(text.find("https_proxy") != std::string::npos && text.find("4711") == std::string::npos)
+        << text;
   }
 }
 

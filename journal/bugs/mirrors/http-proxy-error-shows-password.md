@@ -6,6 +6,6 @@ Found by an independent model tester.
 
 **Cause.** libcurl's text was hidden only for one error code, and only if `https_proxy` was unusable. For an `http://` mirror, libcurl reads other variables.
 
-**Fix.** If the credentials of any proxy variable have an unencoded delimiter, no text of libcurl is shown, only the name of its error code and of the variable. That also covers a connection error that quotes digits of the password as a port.
+**Fix.** A proxy URL with an unencoded delimiter in its credentials never reaches libcurl, and the error names only its variable.
 
-**Tests.** `http_proxy_error_shows_password`.
+**Tests.** `ProxySettingsTest.QuotesNoPartOfAnUnencodedPasswordForAMirror` and `http_proxy_error_shows_password`.
