@@ -16,6 +16,13 @@ constexpr Duration kTargetRequestDuration = 2s;
 /// console's own link is slow, each move thus multiplies the time until the next.
 constexpr int kSlowRequestFactor = 4;
 
+/// A commit without a confirmation of the origins waits this long for a mirror, which may have a newer
+/// record.
+constexpr Duration kRecordAnswerTimeout = 5s;
+
+/// A smaller change of MirrorSource::get_clock_offset() can be a preemption between its two clocks.
+constexpr Duration kMinClockStep = 1s;
+
 constexpr Duration kFirstMirrorRetryDelay = 250ms;
 constexpr int kMaxMirrorRetryDoublings = 5;
 
@@ -46,15 +53,33 @@ bool MirrorPath::update_state(TimePoint now) {
   sent_bytes_ += sent_bytes;
   paths_->count_mirror_bytes(index_, received_bytes, sent_bytes);
   // A generation can take longer than the timeout on a slow link.
-  if (received_bytes > 0 && has_requests() && !record_request_ && range_retry_.failure_count == 0)
+  const auto is_first_attempt = [](const RangeRequest& request) {
+    return request.handle && !request.is_retry;
+  };
+  if (received_bytes > 0 && !record_request_ && std::ranges::any_of(requests_, is_first_attempt))
     progress_time_ = now;
-  if (answer_ && now >= answer_->expiry_time) answer_.reset();
-  return paths_->is_path_enabled(index_);
+  const Duration clock_offset = source_->get_clock_offset();
+  if (const Duration step = clock_offset - std::exchange(clock_offset_, clock_offset);
+      step >= kMinClockStep) {
+    if (answer_) answer_->expiry_time -= step;
+    record_request_.reset();
+    record_retry_.next_time = TimePoint::min();
+  }
+  const bool is_enabled = paths_->is_path_enabled(index_);
+  // A disabled path cannot learn of a withdrawal.
+  if (answer_ && (now >= answer_->expiry_time || (!is_enabled && now >= record_retry_.next_time)))
+    answer_.reset();
+  return is_enabled;
 }
 
 void MirrorPath::refresh_record(TimePoint now) {
   if (record_request_ || now < record_retry_.next_time) return;
   record_request_ = source_->request_record(query_, std::bind_front(&MirrorPath::handle_answer, this));
+  record_request_time_ = now;
+}
+
+bool MirrorPath::is_answer_expected(TimePoint now) const {
+  return record_request_ && !record_retry_.error && now < record_request_time_ + kRecordAnswerTimeout;
 }
 
 void MirrorPath::handle_answer(TimePoint now, Result<MirrorAnswer> answer) {
@@ -86,8 +111,8 @@ void MirrorPath::reject_record(TimePoint now, const Error& error) {
   record_retry_.record_failure(now, error);
 }
 
-void MirrorPath::retry_refusal() {
-  if (!has_refusal()) return;
+void MirrorPath::handle_token_renewal() {
+  if (!may_need_token()) return;
   discard_record();
   record_retry_ = range_retry_ = {};
 }
@@ -121,6 +146,7 @@ size_t MirrorPath::start_request(TimePoint now, GenerationIndex max_count, Taken
       });
   if (!taken) return 0;
   request->query = {taken->content, taken->range, version_query_, content_secret_};
+  request->is_retry = range_retry_.failure_count > 0;
   request->start_time = request->generation_start_time = now;
   request->count = taken->range.end - taken->range.begin;
   request->handle = source_->request_range(
@@ -159,7 +185,9 @@ void MirrorPath::handle_request_end(TimePoint now, RangeRequest& request, const 
   if (result.error().code == ErrorCode::kUnavailable) return;
   // The name may have another content by now.
   if (answer_) record_retry_.next_time = std::min(record_retry_.next_time, range_retry_.next_time);
-  listener_->handle_mirror_rejection(request.query.content->content_id);
+  // A rate limiter uses the status of a missing file too, and a cache can have had an outdated one.
+  if (!rejection_messages_.insert(result.error().message).second)
+    listener_->handle_mirror_rejection(request.query.content->content_id);
 }
 
 void MirrorPath::return_request(RangeRequest& request) {

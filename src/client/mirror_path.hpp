@@ -1,6 +1,8 @@
 // The state of one mirror during one fetch: its record, its requests, and its retries.
 #pragma once
 
+#include <set>
+
 #include "client/mirror_source.hpp"
 #include "client/path_set.hpp"
 
@@ -24,7 +26,7 @@ class MirrorPath {
   MirrorPath(const MirrorPath&) = delete;
   MirrorPath& operator=(const MirrorPath&) = delete;
 
-  /// Counts the traffic in the PathSet, and discards an expired record. Returns whether the path is usable.
+  /// Counts the traffic in the PathSet, and discards an outdated record. Returns whether the path is usable.
   bool update_state(TimePoint now);
 
   /// Requests the record if that is due.
@@ -32,11 +34,16 @@ class MirrorPath {
   void discard_record();
   void reject_record(TimePoint now, const Error& error);
 
-  /// Returns whether the console lacks a key. retry_refusal() forgets that, after a renewal of the token.
+  /// Returns whether the console lacks a key.
   [[nodiscard]] bool has_refusal() const {
     return get_error() && get_error()->code == ErrorCode::kNotEntitled;
   }
-  void retry_refusal();
+
+  /// Returns whether another token could end the error. For that of another issuer, the record seems absent.
+  [[nodiscard]] bool may_need_token() const {
+    return has_refusal() || (record_retry_.error && record_retry_.error->code == ErrorCode::kNotFound);
+  }
+  void handle_token_renewal();
 
   /// Takes at most `max_count` generations from the consumer for a free connection, and returns their bytes.
   size_t start_request(TimePoint now, GenerationIndex max_count, TakenGenerations selection);
@@ -53,8 +60,21 @@ class MirrorPath {
   [[nodiscard]] const std::optional<MirrorAnswer>& get_answer() const { return answer_; }
   [[nodiscard]] bool has_answered() const { return has_answered_; }
   [[nodiscard]] bool has_requests() const;
+  [[nodiscard]] bool is_refreshing_record() const { return record_request_ != nullptr; }
 
-  /// Returns when the last bytes arrived that were correct or, before any error, not yet verified.
+  /// Returns whether a request for the record is recent, and follows no failed one.
+  [[nodiscard]] bool is_answer_expected(TimePoint now) const;
+
+  /// Returns whether the last request for the record has had no usable response.
+  [[nodiscard]] bool is_unreachable() const {
+    return record_retry_.error && record_retry_.error->code == ErrorCode::kUnavailable && !answer_;
+  }
+
+  /// Of the requests for generations since the last successful one.
+  [[nodiscard]] int get_failure_count() const { return range_retry_.failure_count; }
+
+  /// Returns when the last bytes arrived that were correct or, unless they repeat a failed request, not yet
+  /// verified.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
   /// Is empty while the mirror works.
@@ -68,8 +88,9 @@ class MirrorPath {
     MirrorRequest handle;    ///< Null if the connection is free.
     TimePoint start_time;
     TimePoint generation_start_time;  ///< Of its first missing generation.
-    GenerationIndex count = 0;        ///< Of its generations at `start_time`.
-    GenerationIndex max_count = 2;    ///< For the next request. It follows the rate of the connection.
+    bool is_retry = false;
+    GenerationIndex count = 0;      ///< Of its generations at `start_time`.
+    GenerationIndex max_count = 2;  ///< For the next request. It follows the rate of the connection.
   };
 
   struct RetryState {
@@ -100,11 +121,14 @@ class MirrorPath {
   MirrorRecordQuery version_query_ = query_;  ///< For the target of a channel, once an answer has named it.
   std::optional<Digest> content_secret_;      ///< It outlasts the answer.
   bool has_answered_ = false;
+  Duration clock_offset_ = source_->get_clock_offset();  ///< At the last update.
   MirrorRequest record_request_;
+  TimePoint record_request_time_;
   RetryState record_retry_;
   std::array<RangeRequest, kMirrorConnectionCount> requests_;
   RetryState range_retry_;
-  Duration generation_duration_{};  ///< Of the last generation that has arrived or was too slow.
+  std::set<std::string> rejection_messages_;  ///< Each names the missing or wrong file.
+  Duration generation_duration_{};            ///< Of the last generation that has arrived or was too slow.
   TimePoint progress_time_ = TimePoint::min();
 };
 

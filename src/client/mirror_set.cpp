@@ -64,10 +64,19 @@ TimePoint MirrorSet::poll(TimePoint now, const MirrorDemand& demand) {
     return kNoDeadline;
   }
   update_router_state(now, demand);
+  update_refusal();
   renew_refused_token(now);
-  for (MirrorPath& mirror : mirrors_) {
+  // A router without the origins has only the last record that it knows.
+  const bool needs_record = replaces_routers_ || is_waiting_for_turn_ ||
+                            (resolver_->has_final_answer(now) && !are_mirrors_overruled());
+  // Under a rate limit, the first mirror gets each turn, so that must be one that works.
+  std::vector<std::reference_wrapper<MirrorPath>> ordered_mirrors(mirrors_.begin(), mirrors_.end());
+  std::ranges::stable_sort(ordered_mirrors, {}, [](const MirrorPath& mirror) {
+    return std::pair(mirror.is_unreachable(), mirror.get_failure_count());
+  });
+  for (MirrorPath& mirror : ordered_mirrors) {
     const bool is_usable = mirror.update_state(now);
-    if (is_usable && (replaces_routers_ || is_waiting_for_turn_)) mirror.refresh_record(now);
+    if (is_usable && needs_record) mirror.refresh_record(now);
     if (is_usable && (replaces_routers_ || is_wait_too_long(now, mirror))) {
       start_requests(now, mirror, demand.remaining_count);
       take_slow_requests(now, mirror, demand.remaining_count);
@@ -95,14 +104,25 @@ void MirrorSet::update_router_state(TimePoint now, const MirrorDemand& demand) {
   replaces_routers_ = is_stalled || !paths_->has_router_path();
 }
 
+void MirrorSet::update_refusal() {
+  const std::shared_ptr<const Token> token = credentials_ ? credentials_->get_state().token : nullptr;
+  const std::optional<ErrorCode> code = resolver_->find_authoritative_refusal();
+  if (resolver_->has_current_path() ||
+      (!code && refusal_code_ == ErrorCode::kNotEntitled && token != refused_token_)) {
+    refusal_code_.reset();
+  } else if (code && !std::exchange(refusal_code_, code)) {
+    refused_token_ = token;
+  }
+}
+
 void MirrorSet::renew_refused_token(TimePoint now) {
   if (!credentials_) return;
   if (is_awaiting_token_ && !credentials_->get_state().is_renewing) {
     is_awaiting_token_ = false;
     next_renewal_time_ = now + kRefusalRenewalInterval;
-    for (MirrorPath& mirror : mirrors_) mirror.retry_refusal();
+    for (MirrorPath& mirror : mirrors_) mirror.handle_token_renewal();
   } else if (!is_awaiting_token_ && now >= next_renewal_time_ &&
-             std::ranges::any_of(mirrors_, &MirrorPath::has_refusal)) {
+             std::ranges::any_of(mirrors_, &MirrorPath::may_need_token)) {
     is_awaiting_token_ = true;
     credentials_->request_renewal();
   }
@@ -128,10 +148,11 @@ void MirrorSet::start_requests(TimePoint now, MirrorPath& mirror, size_t remaini
       paths_->get_rate_limit().value_or(INFINITY) / CHAR_BIT / kMirrorTrafficFactor;
   max_count = std::min(max_count, bytes_per_second * to_seconds(kPacedRequestDuration) / kGenerationBytes);
   while (now >= pacing_time_) {
-    // A router that responds keeps its requests for as long as the mirror has other work.
-    const TakenGenerations selection = resolver_->has_responsive_path() && mirror.has_requests()
-                                           ? TakenGenerations::kUnrequested
-                                           : TakenGenerations::kAny;
+    // A router that responds keeps its requests for as long as the mirror has other work, or is down.
+    const TakenGenerations selection =
+        resolver_->has_responsive_path() && (mirror.has_requests() || mirror.is_unreachable())
+            ? TakenGenerations::kUnrequested
+            : TakenGenerations::kAny;
     const size_t size_bytes =
         mirror.start_request(now, static_cast<GenerationIndex>(std::max(max_count, 1.0)), selection);
     if (size_bytes == 0) return;
@@ -151,12 +172,15 @@ void MirrorSet::take_slow_requests(TimePoint now, MirrorPath& mirror, size_t rem
 
 void MirrorSet::update_resolver(TimePoint now) {
   MirrorSupport support = MirrorSupport::kNone;
-  // A router that reaches the origins knows better than any mirror.
-  if (!resolver_->has_current_path()) {
+  bool is_answer_expected = false;
+  bool has_recent_answer = false;
+  if (!are_mirrors_overruled()) {
     for (MirrorPath& mirror : mirrors_) {
+      is_answer_expected |= mirror.is_answer_expected(now);
       if (!mirror.get_answer()) continue;
       if (const Result<> result = resolver_->accept_mirror_records(mirror.get_answer()->records)) {
         support = MirrorSupport::kProvisional;
+        has_recent_answer |= !mirror.is_refreshing_record();
       } else {
         mirror.reject_record(now, result.error());
       }
@@ -167,6 +191,7 @@ void MirrorSet::update_resolver(TimePoint now) {
       (!paths_->has_router_path() && std::ranges::all_of(mirrors_, &MirrorPath::has_answered));
   if (support != MirrorSupport::kNone && have_all_answered && !resolver_->has_responsive_path())
     support = MirrorSupport::kFinal;
+  if (is_answer_expected && !has_recent_answer) support = MirrorSupport::kPending;
   resolver_->set_mirror_support(support);
 }
 

@@ -50,6 +50,10 @@ class MirrorSet {
  private:
   void add_new_mirrors();
   void update_router_state(TimePoint now, const MirrorDemand& demand);
+  void update_refusal();
+
+  /// A router that reaches the origins knows better than any mirror.
+  [[nodiscard]] bool are_mirrors_overruled() const { return refusal_code_ || resolver_->has_current_path(); }
   void update_resolver(TimePoint now);
 
   /// Without a router, only a mirror's refusal shows that the token has expired.
@@ -83,6 +87,8 @@ class MirrorSet {
   TimePoint stall_start_time_;
   bool replaces_routers_ = false;
   bool is_waiting_for_turn_ = false;
+  std::optional<ErrorCode> refusal_code_;  ///< It outlasts the failover from the router that has refused.
+  std::shared_ptr<const Token> refused_token_;
   bool is_awaiting_token_ = false;
   TimePoint next_renewal_time_ = TimePoint::min();
   Duration total_wait_{};         ///< For turns at full ports.

@@ -48,6 +48,16 @@ std::vector<std::filesystem::path> list_channel_directories(FileSystem& file_sys
       file_system, remove_trailing_separator(resolve_output_path(options.output_path)));
 }
 
+/// Only the third record of a name can replace a content, which a stale source could then replay. A console
+/// without an output or saved records has nothing to lose by a withdrawal. `output_path` is empty if the
+/// caller has chosen `directory`.
+bool is_worth_saving(FileSystem& file_system, const std::filesystem::path& output_path,
+                     const std::filesystem::path& directory, const NameRecord& record) {
+  if (record.get_manifest() != nullptr) return get_slot(record.sequence_number) > 2;
+  return output_path.empty() || file_system.get_status(directory) != std::nullopt ||
+         file_system.get_status(output_path) != std::nullopt;
+}
+
 ResolveOptions make_resolve_options(FileSystem& file_system, const Options& options) {
   ResolveOptions resolve{options.waits_for_release ? EmbargoPolicy::kWait : EmbargoPolicy::kFail,
                          options.after_channel_version};
@@ -61,9 +71,19 @@ ResolveOptions make_resolve_options(FileSystem& file_system, const Options& opti
   const std::vector<std::filesystem::path> directories = list_channel_directories(file_system, options);
   resolve.load_channel_records = std::bind_front(load_all_channel_records, std::ref(file_system), directories,
                                                  unwrap_result(parse_content_reference(options.name)).name);
-  if (options.mode != Mode::kVerify && options.mode != Mode::kEstimate)
-    resolve.save_channel_record =
-        std::bind_front(save_channel_record, std::ref(file_system), directories.front());
+  resolve.load_version_records = [&file_system, directories](const std::string& name) {
+    return load_all_channel_records(file_system, directories, name).value_or(std::vector<NameRecord>());
+  };
+  if (options.mode == Mode::kVerify || options.mode == Mode::kEstimate) return resolve;
+  resolve.save_channel_record =
+      std::bind_front(save_channel_record, std::ref(file_system), directories.front());
+  resolve.save_version_record = [&file_system, directory = directories.front(),
+                                 output_path = options.state_directory.empty()
+                                                   ? resolve_output_path(options.output_path)
+                                                   : ""](const NameRecord& record) {
+    if (is_worth_saving(file_system, output_path, directory, record))
+      std::ignore = save_channel_record(file_system, directory, record);
+  };
   if ((options.mode == Mode::kInstall || options.mode == Mode::kStage) && options.state_directory.empty()) {
     resolve.save_channel_record = [&file_system, save_record = resolve.save_channel_record,
                                    path = remove_trailing_separator(

@@ -3,6 +3,8 @@
 namespace rankcast {
 namespace {
 
+constexpr uint64_t kServerRefusalTimestamp = 1;
+
 /// An internal content is a rollback delta, which would show that its base has a successor under embargo.
 bool is_listed_publicly(const Manifest& manifest) {
   return !manifest.is_embargoed() && (manifest.is_alias() || !is_internal_name(manifest.name));
@@ -22,10 +24,16 @@ bool is_withheld_record(const Catalog& catalog, const NameRecord& record) {
          !catalog.get_trust_store().is_key_trusted(record.get_publisher_key(), record.get_name());
 }
 
-NameRecord redact_record(const NameRecord& record) {
-  return {.sequence_number = record.sequence_number,
-          .change = Tombstone{.reference = {record.get_name()}, .publisher_key = record.get_publisher_key()},
-          .signer_key = record.signer_key};
+NameRecord redact_record(const Catalog& catalog, const NameRecord& record) {
+  Tombstone tombstone{.reference = {record.get_name()}, .publisher_key = record.get_publisher_key()};
+  if (!catalog.is_key_rejected(record.get_publisher_key(), record.get_name()))
+    tombstone.timestamp = kServerRefusalTimestamp;
+  return {.sequence_number = record.sequence_number, .change = tombstone, .signer_key = record.signer_key};
+}
+
+bool is_refused_only_by_server(const NameRecord& record) {
+  const auto* tombstone = std::get_if<Tombstone>(&record.change);
+  return tombstone != nullptr && tombstone->timestamp == kServerRefusalTimestamp;
 }
 
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,

@@ -29,7 +29,10 @@ bool is_withheld_record(const Catalog& catalog, const NameRecord& record);
 /// Returns what a client gets instead of a withheld record: its name, sequence number and keys, as a
 /// tombstone that no client accepts, because it has no signature. The number shows that an older record is
 /// outdated.
-NameRecord redact_record(const NameRecord& record);
+NameRecord redact_record(const Catalog& catalog, const NameRecord& record);
+
+/// Returns whether `record` is a redacted one whose key only the server does not trust, unlike the origins.
+bool is_refused_only_by_server(const NameRecord& record);
 
 /// Returns the manifests of `name`, or the record of a channel and the manifest of its target.
 std::vector<RecordPointer> list_visible_records(const Catalog& catalog, const std::string& name,

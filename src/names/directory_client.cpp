@@ -350,10 +350,12 @@ bool DirectoryClient::has_current_path() const {
 }
 
 bool DirectoryClient::has_responsive_path() const {
-  return std::ranges::any_of(paths_, [this](const auto& item) {
-    const FaceInfo* face = faces_->find_face(item.first);
-    return face != nullptr && face->state == FaceState::kUp;
-  });
+  return std::ranges::any_of(paths_, [this](const auto& item) { return is_path_responsive(item.first); });
+}
+
+bool DirectoryClient::is_path_responsive(FaceId face_id) const {
+  const FaceInfo* face = faces_->find_face(face_id);
+  return face != nullptr && face->state == FaceState::kUp;
 }
 
 bool DirectoryClient::is_path_current(FaceId face_id) const {

@@ -67,6 +67,7 @@ class DirectoryClient : public FaceListener {
 
   /// Returns whether any face has a session, and is not silent.
   [[nodiscard]] bool has_responsive_path() const;
+  [[nodiscard]] bool is_path_responsive(FaceId face_id) const;
 
   /// Returns whether a server that is connected, and that reaches the origins, would send a newer record.
   /// A server whose reply was rejected does not count.

@@ -53,7 +53,7 @@ void redact_withheld_rows(const Catalog& catalog, DirectoryReply& reply) {
     return;
   }
   reply.status = DirectoryStatus::kUntrusted;
-  *row = {.record = redact_record(row->record)};
+  *row = {.record = redact_record(catalog, row->record)};
   reply.rows.erase(std::next(row), reply.rows.end());
 }
 

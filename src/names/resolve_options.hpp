@@ -29,7 +29,12 @@ struct ResolveOptions {
   /// operation.
   std::function<Result<>(const NameRecord&)> save_channel_record;
 
-  /// Treats every name like a channel in that respect, because a mirror can replay a name's earlier content.
+  /// The same two for the target of a channel, and the second also for a name that has no saved record yet.
+  /// They only keep a stale source from replaying an earlier content, so their errors are ignored.
+  std::function<std::vector<NameRecord>(const std::string& name)> load_version_records;
+  std::function<void(const NameRecord&)> save_version_record;
+
+  /// Passes the records of every name to `save_channel_record`, as the commit from a mirror depends on them.
   bool saves_any_record = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "names/catalog_listing.hpp"
+
 namespace rankcast {
 namespace {
 
@@ -45,6 +47,7 @@ void Resolver::start_operation(DirectoryOperation operation, const ContentRefere
   options_ = std::move(options);
   records_ = ResolutionRecords(reference);
   saved_sequence_number_ = 0;
+  saved_version_ = {};
   state_result_ = {};
   holders_.clear();
   is_accepted_.clear();
@@ -65,12 +68,28 @@ void Resolver::load_channel_records() {
     for (const NameRecord& record : saved_records) std::ignore = accept_record(record, name);
   });
   if (!state_result_) is_record_confirmed_ = false;
-  if (records_.get_records(name).get_sequence_number() == previous_number) return;
-  saved_sequence_number_ = records_.get_records(name).get_sequence_number();
+  if (records_.get_records(name).get_sequence_number() != previous_number) {
+    saved_sequence_number_ = records_.get_records(name).get_sequence_number();
+  } else if (!load_target_records()) {
+    return;
+  }
   newest_manifest_ = nullptr;
   is_record_confirmed_ = false;
   has_restarted_request_ = true;
   start_request(get_request());  // The replies so far were checked against an older record.
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the record of a target has no target.
+bool Resolver::load_target_records() {
+  const ChannelPointer* pointer = records_.get_records(get_request().reference.name).find_channel_pointer();
+  if (!options_.load_version_records || pointer == nullptr) return false;
+  const std::string name = pointer->target.name;
+  const uint64_t previous_number = records_.get_records(name).get_sequence_number();
+  for (const NameRecord& record : options_.load_version_records(name))
+    std::ignore = accept_record(record, name);
+  if (records_.get_records(name).get_sequence_number() == previous_number) return false;
+  saved_version_ = {name, records_.get_records(name).get_sequence_number()};
+  return true;
 }
 
 Result<> Resolver::accept_rows(const DirectoryReply& reply) {
@@ -125,12 +144,31 @@ void Resolver::set_mirror_support(MirrorSupport support) {
   has_mirror_change_ |= std::exchange(mirror_support_, support) != support;
 }
 
+std::optional<ErrorCode> Resolver::find_authoritative_refusal() const {
+  for (const auto& [face_id, path] : get_paths()) {
+    if (!path.reply || !is_path_responsive(face_id)) continue;
+    const DirectoryReply& reply = *path.reply;
+    if (reply.status == DirectoryStatus::kNotEntitled) return ErrorCode::kNotEntitled;
+    if (reply.status == DirectoryStatus::kUntrusted && reply.freshness == Freshness::kConfirmed &&
+        (reply.rows.empty() || !is_refused_only_by_server(reply.rows.back().record)))
+      return ErrorCode::kUntrusted;
+  }
+  return std::nullopt;
+}
+
+bool Resolver::has_final_answer(TimePoint now) const {
+  return std::ranges::any_of(get_paths(), [&](const auto& item) {
+    return item.second.reply && (item.second.has_final_reply || now >= get_answer_deadline());
+  });
+}
+
 bool Resolver::has_outdated_row(std::span<const DirectoryRow> rows) const {
   return std::ranges::any_of(rows, [this](const DirectoryRow& row) {
     return row.record.sequence_number < records_.get_records(row.record.get_name()).get_sequence_number();
   });
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): see load_target_records().
 Result<> Resolver::accept_record(NameRecord record, const std::string& expected_name) {
   if (record.get_name() != expected_name)
     return make_error(ErrorCode::kUntrusted, "the server sent the manifest of {}",
@@ -145,7 +183,9 @@ Result<> Resolver::accept_record(NameRecord record, const std::string& expected_
   if (std::ranges::any_of(records_.get_records(expected_name).get_records(), is_equal)) return {};
   if (!has_valid_signatures(record, RecordStage::kCommitted))
     return make_error(ErrorCode::kUntrusted, "the record of {} has an invalid signature", expected_name);
-  records_.add_record(std::make_shared<const NameRecord>(std::move(record)));
+  const auto added_record = std::make_shared<const NameRecord>(std::move(record));
+  records_.add_record(added_record);
+  if (records_.find_channel_record() == added_record) load_target_records();
   return {};
 }
 
@@ -161,12 +201,14 @@ Result<> Resolver::check_channel_version(const DirectoryReply& reply) const {
 TimePoint Resolver::report_result(TimePoint now) {
   has_mirror_change_ = false;
   if (state_result_) save_channel_record();
+  if (state_result_) save_version_record();
   if (std::exchange(has_restarted_request_, false)) return now;  // The next poll has the paths again.
   update_outranking_record();
   if (std::exchange(was_waiting_, is_waiting()) || was_waiting_) wait_end_time_ = now;
   if (is_waiting()) repeat_unconfirmed_requests(now);
   const TimePoint answer_deadline = get_answer_deadline();
-  const bool have_paths_answered = now >= answer_deadline || mirror_support_ == MirrorSupport::kFinal;
+  const bool have_paths_answered = mirror_support_ == MirrorSupport::kFinal ||
+                                   (now >= answer_deadline && mirror_support_ != MirrorSupport::kPending);
   const bool is_deliverable =
       newest_manifest_ && !is_contradicted(*newest_manifest_) && !is_waiting() && !is_blocked_by_embargo();
   is_record_confirmed_ = is_deliverable && have_paths_answered && !outranking_record_;
@@ -183,7 +225,8 @@ TimePoint Resolver::report_result(TimePoint now) {
     delivered_manifest_ = newest_manifest_;
     handler_(now, newest_manifest_);
   } else {
-    return std::min(error_time_, have_paths_answered ? kNoDeadline : answer_deadline);
+    return std::min(error_time_,
+                    have_paths_answered || now >= answer_deadline ? kNoDeadline : answer_deadline);
   }
   return now;
 }
@@ -228,6 +271,17 @@ void Resolver::save_channel_record() {
   if (state_result_) load_channel_records();
 }
 
+void Resolver::save_version_record() {
+  const ContentReference& reference = get_request().reference;
+  const std::string name = records_.get_records(reference.name).follow_channel(reference).name;
+  const RecordSet& records = records_.get_records(name);
+  const uint64_t saved_number = std::max(name == reference.name ? saved_sequence_number_ : 0,
+                                         name == saved_version_.first ? saved_version_.second : 0);
+  if (!options_.save_version_record || records.get_sequence_number() <= saved_number) return;
+  saved_version_ = {name, records.get_sequence_number()};
+  options_.save_version_record(*records.find_current_record());
+}
+
 std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
   if (!state_result_) return state_result_.error();
   if (newest_manifest_) {
@@ -242,6 +296,8 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
       return describe_error({ErrorCode::kNotFound, *reason});
   }
   std::optional<Error> error = find_definite_error(now);
+  // No mirror has support beside an authoritative refusal.
+  if (error && error->code == ErrorCode::kUntrusted && mirror_support_ != MirrorSupport::kNone) error.reset();
   Duration error_delay = delivered_manifest_ || is_waiting() ? kUnsignedErrorDelay : 0s;
   if (!error && outranking_record_) {
     repeat_unconfirmed_requests(now);
@@ -284,7 +340,8 @@ void Resolver::update_outranking_record() {
 }
 
 bool Resolver::is_contradicted(const Manifest& manifest) const {
-  if (mirror_support_ != MirrorSupport::kNone) return false;
+  if (mirror_support_ == MirrorSupport::kProvisional || mirror_support_ == MirrorSupport::kFinal)
+    return false;
   bool has_contradiction =
       !is_accepted_.contains(manifest.content_id) || !is_accepted_.at(manifest.content_id);
   for (const auto& [face_id, path] : get_paths()) {

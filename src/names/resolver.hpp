@@ -10,6 +10,7 @@ namespace rankcast {
 /// What the mirrors of a client say about its newest record.
 enum class MirrorSupport : uint8_t {
   kNone,
+  kPending,      ///< A mirror is about to answer, and may have a newer record.
   kProvisional,  ///< A mirror has it, and that statement has not expired.
   kFinal,        ///< Moreover, no answer of a path is to be expected.
 };
@@ -39,6 +40,13 @@ class Resolver final : public DirectoryClient {
   Result<> accept_mirror_records(std::span<const NameRecord> records);
   void set_mirror_support(MirrorSupport support);
 
+  /// Returns kNotEntitled if a server refuses the token, and kUntrusted if one that reaches the origins
+  /// refuses the name. One that merely lacks the key of the name does not count.
+  [[nodiscard]] std::optional<ErrorCode> find_authoritative_refusal() const;
+
+  /// Returns whether a server has given its last answer, or the wait for that has ended.
+  [[nodiscard]] bool has_final_answer(TimePoint now) const;
+
   /// Returns whether the newest record is one that ResolveOptions says to wait past.
   [[nodiscard]] bool is_waiting() const;
   [[nodiscard]] Resolution get_resolution() const;
@@ -66,6 +74,10 @@ class Resolver final : public DirectoryClient {
 
   /// Passes a new record of a channel to ResolveOptions::save_channel_record.
   void save_channel_record();
+
+  /// Returns whether the saved records of the channel's target are newer than the known ones.
+  bool load_target_records();
+  void save_version_record();
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
   [[nodiscard]] bool is_blocked_by_embargo() const;
 
@@ -92,6 +104,7 @@ class Resolver final : public DirectoryClient {
   std::optional<ContentId> awaited_content_id_;
   std::optional<OutrankingRecord> outranking_record_;  ///< It holds until a path confirms the trusted one.
   uint64_t saved_sequence_number_ = 0;                 ///< Above 0 if the name is, or has been, a channel.
+  std::pair<std::string, uint64_t> saved_version_;     ///< The name and number of the last such record.
   Result<> state_result_;                              ///< Of the last load or save of the channel's records.
   TimePoint error_time_ = kNoDeadline;
   TimePoint wait_end_time_;

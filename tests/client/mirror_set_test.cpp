@@ -18,7 +18,7 @@ class MirrorSetTest : public FetchFixture {
     options.credentials = std::make_shared<Credentials>(ConsoleKey{{1}});
     options.credentials->set_renewal_handler([this, is_login_up] {
       network.schedule_action(network.get_time() + 2s, [this, is_login_up] {
-        if (++renewal_count > 1 && is_login_up) mirror.is_token_expired = false;
+        if (++renewal_count > 1 && is_login_up) mirror.token_error.reset();
         options.credentials->finish_renewal(
             IssuerKey({}).issue_token("/", options.credentials->get_public_key(), 1));
       });
@@ -91,18 +91,37 @@ TEST_F(MirrorSetTest, RenewsATokenThatExpiresDuringTheFetch) {
   mirror.rate_bps = 8e6;
   start_fetch();
   network.run_for(10s);
-  mirror.is_token_expired = true;
+  mirror.token_error = ErrorCode::kNotEntitled;
   EXPECT_TRUE(wait_for_result());
   EXPECT_EQ(renewal_count, 2);
+}
+
+TEST_F(MirrorSetTest, RenewsATokenOfAnotherIssuer) {
+  network.block_link(server.link);
+  add_credentials(/*is_login_up=*/true);
+  mirror.rate_bps = 8e6;
+  start_fetch();
+  network.run_for(10s);
+  mirror.token_error = ErrorCode::kNotFound;
+  EXPECT_TRUE(wait_for_result());
 }
 
 TEST_F(MirrorSetTest, FailsAfterOneRenewalOfAnExpiredToken) {
   network.block_link(server.link);
   add_credentials(/*is_login_up=*/false);
-  mirror.is_token_expired = true;
+  mirror.token_error = ErrorCode::kNotEntitled;
   start_fetch();
   EXPECT_EQ(wait_for_error().code, ErrorCode::kNotEntitled);
   EXPECT_LE(renewal_count, 2);
+}
+
+TEST_F(MirrorSetTest, DoesNotCommitAfterItsRecordHasExpiredDuringASuspend) {
+  network.block_link(server.link);
+  start_fetch();
+  network.run_for(10s);
+  mirror.clock_offset += 2h;
+  mirror.expiry_time = network.get_time();
+  EXPECT_THAT(wait_for_error().message, testing::HasSubstr("have not confirmed that the record is current"));
 }
 
 TEST_F(MirrorSetTest, FollowsTheRateLimitAndAPause) {

@@ -24,8 +24,8 @@ class SimulatedMirror final : public MirrorSource {
     schedule_handler(lifetime, kRoundTrip, [this, handler](TimePoint now) {
       if (now >= expiry_time) {
         handler(now, make_error(ErrorCode::kUnavailable, "no connection"));
-      } else if (is_token_expired) {
-        handler(now, make_error(ErrorCode::kNotEntitled, "the token has expired"));
+      } else if (token_error) {
+        handler(now, make_error(*token_error, "the token is outdated"));
       } else {
         handler(now, MirrorAnswer{{fixture_->make_record()}, expiry_time, max_wait});
       }
@@ -53,13 +53,15 @@ class SimulatedMirror final : public MirrorSource {
     return std::move(request);
   }
 
+  [[nodiscard]] Duration get_clock_offset() const override { return clock_offset; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return received_bytes_; }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return request_count_; }
 
   TimePoint expiry_time = testbed::kNetworkStartTime + 1h;  ///< Later requests for the record fail.
+  Duration clock_offset{};
   std::optional<Duration> max_wait;
-  bool is_token_expired = false;
-  double rate_bps = 40e6;  ///< Of all connections together.
+  std::optional<ErrorCode> token_error;  ///< Of each request for the record.
+  double rate_bps = 40e6;                ///< Of all connections together.
 
  private:
   std::pair<MirrorRequest, std::weak_ptr<bool>> make_request() {

@@ -47,8 +47,8 @@ class KillingStudio:
         print(arguments, byte_limit)
         relays = [self.network.start_relay(origin, byte_limit=byte_limit) for origin in self.network.origins]
         keys = self.network.keys
-        command = self.network.start_process(RANKCAST, *arguments, *repeat_option("--origin", relays), "--key",
-                                             keys.private_key, "--network-key", keys.network_key)
+        command = self.network.start_process(RANKCAST, *arguments, *repeat_option("--origin", relays),
+                                             "--key", keys.private_key, "--network-key", keys.network_key)
         wait_until(lambda: not command.is_running() or any(relay.is_blocked() for relay in relays),
                    "the command to end or to reach its limit")
         self.kill_count += command.is_running()

@@ -386,3 +386,14 @@ def test_sync_refuses_foreign_directories_and_keys(network, mirror):
                           "--network-key", network.keys.network_key, "--json", "--trust",
                           Keys(network.make_path("keys")).public_key, expected_code=5)
     assert "--trust lacks the public key" in json.loads(result.stdout)["error"]
+
+
+def test_router_without_the_key_does_not_overrule_the_mirror(network, mirror):
+    network.start_origins()
+    content = network.publish_content(1000)
+    mirror.run_sync()
+    other_keys = Keys(network.make_path("keys"))
+    other_keys.network_key = network.keys.network_key
+    router = network.start_router(keys=other_keys)
+    network.start_fetch(content, [router]).wait_for_exit(5)
+    assert network.start_fetch(content, [router, mirror]).wait_for_success()["mirror_bytes"] > 0

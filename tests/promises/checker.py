@@ -137,8 +137,10 @@ class Checker:
             expected_sha256s |= {publish.sha256 for publish in self._find_possible_publishes(operation)}
         for sha256 in {*operation.observed_sha256s, operation.sha256} - expected_sha256s:
             yield f"the output path had the unexpected SHA-256 {sha256}"
-        # A fetch with a mirror saves its record there.
-        permitted_files = {".rankcast-channels"} if operation.has_mirror else set()
+        # A fetch with a mirror saves its record there, and so does any fetch of a name that has changed.
+        change_count = sum(other.start_s < operation.end_s for kind in ("publish", "unpublish")
+                           for other in self._history.find_operations(kind, operation.name))
+        permitted_files = {".rankcast-channels"} if operation.has_mirror or change_count > 1 else set()
         if operation.exit_code == 0 and set(operation.other_files) - permitted_files:
             yield f"{operation.other_files} remain beside the output"
 
