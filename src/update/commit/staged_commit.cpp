@@ -59,8 +59,10 @@ Result<> check_staged_output(const StateDirectory& state, const StagedVersion& s
   const auto records = read_version_records(state.get_file_system(), state.get_output_path());
   RANKCAST_RETURN_IF_ERROR(records);
   for (const VersionRecord& record : *records) {
-    // A staged rollback has the name of the version that it replaces.
-    if (!plan.provenance.names.contains(record.provenance.version_name) &&
+    // A staged rollback has the name of the version that it replaces, unless an earlier release has installed
+    // that. The copy of such an installation has no records.
+    if (!record.provenance.is_from_earlier_release &&
+        !plan.provenance.names.contains(record.provenance.version_name) &&
         precedes_version(plan.provenance, identify_version(staged.get_index()).hash, record.provenance)) {
       RANKCAST_RETURN_IF_ERROR(remove_staged_directory(state, staged.directory.path));
       return make_error(ErrorCode::kNotFound, "{} is no longer staged for {}, which now has the later {}",
@@ -92,6 +94,8 @@ Result<> commit_staged_version(const StateDirectory& state, StagingLocations& lo
   Result<CommitPlan> plan = plan_staged_update(state, locations, staged.get_index(), staged.commit->plan,
                                                staged.commit->index.files);
   RANKCAST_RETURN_IF_ERROR(plan);
+  // The disk can have filled since the staging, and the log needs about the space of this copy.
+  RANKCAST_RETURN_IF_ERROR(state.get_file_system().remove_file(staged.directory.path / kStagedPlanCopyName));
   return commit_version(state, locations, staged.get_index(), *plan);
 }
 

@@ -23,17 +23,17 @@ class CandidateList {
       return !record.provenance.is_from_earlier_release && replaces_version(target, record.provenance);
     });
     for (const VersionRecord& record : *records) {
-      const Provenance& provenance = record.provenance;
-      const auto channels = provenance.is_from_earlier_release ? unknown_channels_ : provenance.channels;
-      if (!provenance.version_name.empty()) {
+      Provenance provenance = record.provenance;
+      if (!provenance.is_from_earlier_release) {
         if (replaces_version(target, provenance))
-          add_candidate({provenance.version_name, false, provenance}, channels);
-      } else if (!has_own_record) {
+          add_candidate({provenance.version_name, false, provenance}, provenance.channels);
+      } else if (!has_own_record && (!provenance.statement || replaces_version(target, provenance))) {
+        provenance.statement.reset();  // That of an identified record can lack its predecessors.
         const std::set<std::string>& names = provenance.names;
         for (auto name =
                  std::prev(names.end(), std::min<ptrdiff_t>(std::ssize(names), kMaxCandidateNameCount));
              name != names.end(); ++name)
-          add_candidate({*name, false, provenance}, channels);
+          add_candidate({*name, false, provenance}, unknown_channels_);
       }
     }
     return {};

@@ -22,7 +22,8 @@ trees.publish_component("french/1.0", {"french.pak": generate_bytes(6)})
 trees.install_components("game/1.0", "hd/1.0")
 trees.stage_components("game/2.0")
 if not IS_CONTROL:
-    killed_commit = trees.run_offline_command("commit", build_rename_fault("commit.removing", should_kill=True))
+    environment = build_rename_fault("commit.removing", should_kill=True)
+    killed_commit = trees.run_offline_command("commit", environment)
     require_condition(
         killed_commit.exit_code == -9, f"commit was not killed: {killed_commit.format_outcome()}"
     )
