@@ -97,8 +97,8 @@ CommandError make_command_error(client::Status status, const std::string& messag
 void warn_about_displaced_paths(std::span<const std::string> paths) {
   if (paths.empty()) return;
   spdlog::warn(
-      "the version needs the paths of files that no installed version has listed with these bytes; {} kept "
-      "as {}{}",
+      "the version needs or drops the paths of files that can belong to the user or to another version; {} "
+      "kept as {}{}",
       paths.size() == 1 ? "the file is" : fmt::format("{} files are", paths.size()), paths.front(),
       paths.size() == 1 ? "" : " and so on");
 }

@@ -16,6 +16,7 @@
 #include <map>
 
 #include "io/direct_read.hpp"
+#include "io/exclusive_copy.hpp"
 #include "io/file_attributes.hpp"
 #include "io/file_capacity.hpp"
 #include "io/file_descriptor.hpp"
@@ -506,7 +507,16 @@ Result<bool> PosixFileSystem::move_private_entry(const Path& source, const Path&
   // link() never replaces an entry. It fails on FAT and exFAT, which have no hard links.
   if (invoke_move_call(pinner_, source, destination, ::link) == 0)
     return remove_file(source).map([] { return true; });
-  return FileSystem::rename_without_replacing(source, destination);
+  ExclusiveCopyResult copy = ExclusiveCopyResult::kUnavailable;
+  invoke_move_call(pinner_, source, destination, [&](const char* source_path, const char* destination_path) {
+    copy = copy_exclusively(source_path, destination_path);
+    return 0;
+  });
+  if (copy == ExclusiveCopyResult::kOccupied) return false;
+  if (copy == ExclusiveCopyResult::kUnavailable)
+    return FileSystem::rename_without_replacing(source, destination);
+  RANKCAST_RETURN_IF_ERROR(sync_directory(destination.parent_path()));
+  return remove_file(source).map([] { return true; });
 }
 
 Result<> PosixFileSystem::remove_empty_directory(const Path& path) {

@@ -364,7 +364,10 @@ Result<> OutputEditor::move_to_path(const std::filesystem::path& source, const s
   }
   const std::filesystem::path destination = plan_->root.path / path;
   while (true) {
-    const Result<bool> is_renamed = file_system_->move_private_entry(source, destination);
+    // No other program writes in a provisional root, so no copy is needed there.
+    const Result<bool> is_renamed = plan_->is_first_installation
+                                        ? file_system_->rename_without_replacing(source, destination)
+                                        : file_system_->move_private_entry(source, destination);
     RANKCAST_RETURN_IF_ERROR(is_renamed);
     if (*is_renamed) return {};
     // Another program has created one of the two entries.
