@@ -31,13 +31,11 @@ void OutputModel::mark_displaced_entries(const ModelVersion& version) {
     for (const auto& [path, entry] : other.files) {
       if (!version.files.contains(path) || version.files.at(path) == entry) continue;
       damage_.emplace(path, label);
-      has_had_damage_ = true;
     }
   }
 }
 
 void OutputModel::mark_damaged(const std::string& path) {
-  has_had_damage_ = true;
   for (const auto& [label, version] : installed) {
     if (version.files.contains(path)) damage_.emplace(path, label);
   }
@@ -53,6 +51,12 @@ bool OutputModel::is_path_damaged(const std::string& path) const {
 
 bool OutputModel::is_component_damaged(const std::string& label) const {
   return std::ranges::any_of(damage_, [&](const auto& item) { return item.second == label; });
+}
+
+std::set<std::string> OutputModel::list_damaged_paths() const {
+  std::set<std::string> paths;
+  for (const auto& [path, label] : damage_) paths.insert(path);
+  return paths;
 }
 
 Snapshot OutputModel::list_expected_files() const {

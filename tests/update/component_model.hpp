@@ -34,7 +34,7 @@ class OutputModel {
 
   [[nodiscard]] bool is_path_damaged(const std::string& path) const;
   [[nodiscard]] bool is_component_damaged(const std::string& label) const;
-  [[nodiscard]] bool has_had_damage() const { return has_had_damage_; }
+  [[nodiscard]] std::set<std::string> list_damaged_paths() const;
 
   /// Omits the damaged paths.
   [[nodiscard]] Snapshot list_expected_files() const;
@@ -53,7 +53,6 @@ class OutputModel {
 
  private:
   std::set<std::pair<std::string, std::string>> damage_;  ///< Paths and labels.
-  bool has_had_damage_ = false;
 };
 
 }  // namespace rankcast

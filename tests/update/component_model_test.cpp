@@ -38,13 +38,16 @@ class ComponentModelTest : public TreeFixture {
     file_system_.restrictions.ignores_case = seed % 3 == 2;
     model_ = {};
     backup_.reset();
-    has_unsaved_restore_ = has_copied_backup_over_ = lacks_state_ = has_earlier_records_ = false;
+    has_unsaved_restore_ = lacks_state_ = has_earlier_records_ = false;
     player_files_.clear();
+    leftover_entries_.clear();
+    damaged_paths_.clear();
     trace_.clear();
     components_ = {{"game", 0, 2}, {"moon", 0, 0}, {"hd", 1, 0}, {"textures", 1, 0}, {"voice", 0, SIZE_MAX}};
     for (ModelComponent& component : components_) publish_version(component);
     for (int step = 0; step < 50 && !HasFailure(); ++step) {
       run_random_step(sample_element(components_));
+      note_damaged_paths();
       expect_model_files();
       expect_model_records();
       for (const auto& [label, version] : model_.installed) expect_verification(version);
@@ -210,6 +213,20 @@ class ComponentModelTest : public TreeFixture {
     component.staged = version;
   }
 
+  void note_damaged_paths() {
+    if (std::ranges::none_of(components_, [](const auto& component) { return component.staged.has_value(); }))
+      damaged_paths_.clear();
+    damaged_paths_.merge(model_.list_damaged_paths());
+  }
+
+  [[nodiscard]] bool names_damaged_path(const Error& error) const {
+    const std::string message = testbed::fold_ascii_case(error.message);
+    return std::ranges::any_of(damaged_paths_, [&](const std::string& path) {
+      return message.find(path + " has changed") != std::string::npos ||
+             message.find(fmt::format("cannot restore {}/{},", kOutputPath, path)) != std::string::npos;
+    });
+  }
+
   void commit_versions() {
     const auto staged_count = std::ranges::count_if(
         components_, [](const auto& component) { return component.staged.has_value(); });
@@ -222,10 +239,11 @@ class ComponentModelTest : public TreeFixture {
       if (component.staged && (result || is_version_present(files, *component.staged)))
         committed.push_back(*component.staged);
     }
-    // A commit cannot repair a file that it has not staged.
-    const bool had_damage = model_.has_had_damage();
+
     for (const ModelVersion& version : committed) model_.install_version(version);
-    EXPECT_TRUE(result || had_damage) << result.error().message << trace_;
+    // A commit cannot repair a file that it has not staged.
+    note_damaged_paths();
+    EXPECT_TRUE(result || names_damaged_path(result.error())) << result.error().message << trace_;
     if (!result) note_step("failed commit", result.error().message);
     for (ModelComponent& component : components_) {
       if (component.staged && !result) fetch_version(component, ModelVersion(*component.staged));
@@ -340,7 +358,9 @@ class ComponentModelTest : public TreeFixture {
     }
     copy_entries(kModelBackupPath, kOutputPath);
     has_unsaved_restore_ = true;
-    has_copied_backup_over_ |= is_copied_over;
+    for (const auto& [label, version] : model_.leftovers) {
+      for (const auto& [path, entry] : version.files) leftover_entries_.emplace(path, entry.bytes);
+    }
     player_files_ = list_player_files();
   }
 
@@ -408,7 +428,7 @@ class ComponentModelTest : public TreeFixture {
     EXPECT_EQ(list_player_files(), player_files_) << trace_;
     for (const auto& [path, entry] : fold_paths(read_snapshot(disk, "/games/output.rankcast/displaced"))) {
       EXPECT_TRUE(entry.bytes.starts_with(kPlayerPrefix) || path.starts_with("unranked") ||
-                  has_copied_backup_over_)
+                  leftover_entries_.contains({path.substr(0, path.rfind('.')), entry.bytes}))
           << "a published file is displaced: " << path << trace_;
     }
     const Snapshot actual = fold_paths(read_snapshot(disk));
@@ -462,8 +482,9 @@ class ComponentModelTest : public TreeFixture {
   bool lacks_state_ = false;
   bool has_earlier_records_ = false;
   bool has_unsaved_restore_ = false;
-  bool has_copied_backup_over_ = false;
-  std::set<std::string> player_files_;  ///< Their contents.
+  std::set<std::pair<std::string, std::string>> leftover_entries_;  ///< Their paths and bytes.
+  std::set<std::string> damaged_paths_;  ///< At any time since a version has been staged.
+  std::set<std::string> player_files_;   ///< Their contents.
   std::string trace_;
 };
 
