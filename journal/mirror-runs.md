@@ -14,7 +14,7 @@ of removed keys, and let one bad name or file block every rollback. [bugs/mirror
 The pages of a listing show different moments. Only two records depend on a row of another page: a channel on its target, and a new delta on its source, which can be
 under embargo. If one has no match, the run lists again, and acts only if it has no match twice.
 
-A long copy repeats the plan on another thread. A changed plan cancels the copy, which loses only the objects in flight. An equal one renews the records without that,
+A long copy repeats the plan on another thread. A changed plan cancels the copy, which keeps its verified generations in memory and resumes. An equal one renews the records without that,
 because a short `--lifetime` would otherwise starve a slow link.
 
 **Cost.** A run lists twice, and waits 2 s for an origin that is down. With a release between the pages of 1,500 names at 300 ms, a run took 42 s (real processes, one run).

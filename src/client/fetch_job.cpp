@@ -127,8 +127,10 @@ std::string FetchJob::describe_path_error(PathIndex index) const {
 std::string FetchJob::describe_source_error(PathIndex index) const {
   const PathState state = paths_->get_statistics(index).state;
   if (state == PathState::kBudgetExhausted) return "the byte budget is exhausted";
-  if (const MirrorPath* mirror = mirrors_.find_mirror(index))
+  if (const MirrorPath* mirror = mirrors_.find_mirror(index)) {
+    if (mirror->is_refreshing_record() && !mirror->has_answered()) return "no response";
     return mirror->get_error().value_or(Error{}).message;
+  }
   const auto face_id = paths_->find_face(index);
   if (!face_id) return paths_->describe_path_error(index);
   const NextHopStatus status = consumer_->get_next_hop_status(*face_id);

@@ -1,7 +1,5 @@
 #include "mirror/content_export.hpp"
 
-#include <map>
-
 #include "base/message_fields.hpp"
 #include "base/task_scope.hpp"
 #include "base/whole_files.hpp"
@@ -15,8 +13,6 @@ constexpr std::string_view kHoleStateFileName = "holes";
 /// Each occupies 32 MiB until it is on disk.
 constexpr size_t kMaxPendingObjectCount = 4;
 
-using ObjectGenerations = std::map<GenerationIndex, std::shared_ptr<const Generation>>;
-
 Bytes encode_object(const MirrorContentFiles& files, const ObjectGenerations& generations) {
   Bytes bytes(files.get_end_offset(files.get_object_range(generations.begin()->first).end - 1));
   for (const auto& [index, generation] : generations)
@@ -28,19 +24,19 @@ Bytes encode_object(const MirrorContentFiles& files, const ObjectGenerations& ge
 
 class ContentExport::Output final : public FetchOutput {
  public:
-  Output(const ContentExport& owner, Executor& executor, std::vector<GenerationRange> objects)
-      : owner_(&owner), objects_(std::move(objects)), tasks_(executor) {}
+  Output(const ContentExport& owner, Executor& executor, std::vector<GenerationRange> objects,
+         CopyProgress& progress)
+      : owner_(&owner), objects_(std::move(objects)), progress_(&progress), tasks_(executor) {}
 
   void begin_content(TimePoint now, std::shared_ptr<const Manifest> /*manifest*/,
                      FetchOutputListener& listener) override {
     listener_ = &listener;
     tasks_.discard_completions();
-    partial_objects_.clear();
     pending_count_ = 0;
     missing_count_ = objects_.size();
     for (const GenerationRange& object : objects_) {
-      const GenerationSet published = owner_->list_published(object);
-      for (const auto& [begin, end] : published.get_ranges())
+      const GenerationSet missing = resume_object(object);
+      for (const auto& [begin, end] : missing.get_ranges())
         listener.request_content_range(owner_->content_, begin, end);
     }
     if (missing_count_ == 0) listener.handle_output_verified(now);
@@ -49,13 +45,14 @@ class ContentExport::Output final : public FetchOutput {
   void handle_generation(TimePoint /*now*/, const GenerationKey& key,
                          std::shared_ptr<const Generation> generation) override {
     const GenerationRange object = owner_->files_.get_object_range(key.index);
-    ObjectGenerations& generations = partial_objects_[object.begin];
+    ObjectGenerations& generations = progress_->partial_objects[object.begin];
     generations[key.index] = std::move(generation);
     if (generations.size() < owner_->list_published(object).list_indexes(object).size()) return;
     ++pending_count_;
     tasks_.submit_task(
         object.begin / kGenerationsPerObject % kMaxPendingObjectCount,
-        [owner = owner_, object, complete = std::move(partial_objects_.extract(object.begin).mapped())] {
+        [owner = owner_, object,
+         complete = std::move(progress_->partial_objects.extract(object.begin).mapped())] {
           const std::filesystem::path path = owner->root_ / owner->files_.get_object_path(object.begin);
           Result<> result =
               replace_whole_file(*owner->file_system_, path, encode_object(owner->files_, complete));
@@ -63,7 +60,7 @@ class ContentExport::Output final : public FetchOutput {
           if (!result) std::ignore = owner->file_system_->remove_file(path.string() + ".new");
           return result;
         },
-        std::bind_front(&Output::handle_written_object, this));
+        std::bind_front(&Output::handle_written_object, this, object));
   }
 
   void commit_content(TimePoint now) override { listener_->handle_output_result(now, {}); }
@@ -71,8 +68,21 @@ class ContentExport::Output final : public FetchOutput {
   [[nodiscard]] bool has_pending_work() const override { return pending_count_ > 0; }
 
  private:
-  void handle_written_object(TimePoint now, const Result<>& result) {
+  /// Returns the generations to request, at least one. Others can have been published or withdrawn meanwhile.
+  GenerationSet resume_object(GenerationRange object) {
+    GenerationSet missing = owner_->list_published(object);
+    const auto entry = progress_->partial_objects.find(object.begin);
+    if (entry == progress_->partial_objects.end()) return missing;
+    ObjectGenerations& generations = entry->second;
+    std::erase_if(generations, [&](const auto& item) { return !missing.contains(item.first); });
+    if (generations.size() == missing.list_indexes(object).size()) generations.clear();
+    for (const auto& [index, generation] : generations) missing.remove_index(index);
+    return missing;
+  }
+
+  void handle_written_object(GenerationRange object, TimePoint now, const Result<>& result) {
     --pending_count_;
+    if (result) progress_->written_objects.push_back(object);
     listener_->handle_output_progress(now, 0);
     if (!result) {
       tasks_.discard_completions();
@@ -85,9 +95,9 @@ class ContentExport::Output final : public FetchOutput {
 
   const ContentExport* owner_;
   std::vector<GenerationRange> objects_;
+  CopyProgress* progress_;
   TaskScope tasks_;
   FetchOutputListener* listener_ = nullptr;
-  std::map<GenerationIndex, ObjectGenerations> partial_objects_;
   size_t pending_count_ = 0;
   size_t missing_count_ = 0;
 };
@@ -209,8 +219,9 @@ uint64_t ContentExport::count_bytes(std::span<const GenerationRange> objects) co
 }
 
 std::shared_ptr<FetchOutput> ContentExport::make_output(Executor& executor,
-                                                        std::vector<GenerationRange> objects) const {
-  return std::make_shared<Output>(*this, executor, std::move(objects));
+                                                        std::vector<GenerationRange> objects,
+                                                        CopyProgress& progress) const {
+  return std::make_shared<Output>(*this, executor, std::move(objects), progress);
 }
 
 Result<> ContentExport::finish_export(std::span<const GenerationRange> objects) {

@@ -2,6 +2,8 @@
 // and an interrupted export resumes.
 #pragma once
 
+#include <map>
+
 #include "base/executor.hpp"
 #include "base/file_system.hpp"
 #include "client/fetch_output.hpp"
@@ -15,6 +17,14 @@ using RemovalErrorHandler = std::function<void(const std::filesystem::path&, con
 /// after an error.
 size_t remove_other_entries(FileSystem& file_system, const std::filesystem::path& directory,
                             const std::set<std::string>& kept_names, const RemovalErrorHandler& handle_error);
+
+using ObjectGenerations = std::map<GenerationIndex, std::shared_ptr<const Generation>>;
+
+/// What the fetches of one content have copied. It lets a cancelled fetch resume within an object.
+struct CopyProgress {
+  std::map<GenerationIndex, ObjectGenerations> partial_objects;  ///< By their first generations.
+  std::vector<GenerationRange> written_objects;
+};
 
 /// The methods block.
 class ContentExport {
@@ -38,10 +48,11 @@ class ContentExport {
   [[nodiscard]] uint64_t count_bytes(std::span<const GenerationRange> objects) const;
   [[nodiscard]] uint64_t count_missing_bytes() const { return count_bytes(list_missing_objects(published_)); }
 
-  /// Returns an output that writes `objects`, whichever name its fetch resolves.
-  std::shared_ptr<FetchOutput> make_output(Executor& executor, std::vector<GenerationRange> objects) const;
+  /// Returns an output that writes `objects`, whichever name its fetch resolves. `progress` outlives it.
+  std::shared_ptr<FetchOutput> make_output(Executor& executor, std::vector<GenerationRange> objects,
+                                           CopyProgress& progress) const;
 
-  /// Call it after that fetch has succeeded.
+  /// Call it with the objects that such a fetch has written.
   Result<> finish_export(std::span<const GenerationRange> objects);
 
   /// Returns the objects that have any generation.

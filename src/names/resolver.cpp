@@ -282,6 +282,13 @@ void Resolver::save_version_record() {
   options_.save_version_record(*records.find_current_record());
 }
 
+std::optional<Error> Resolver::find_path_error(TimePoint now) const {
+  std::optional<Error> error = find_definite_error(now);
+  // No mirror has support beside an authoritative refusal.
+  if (error && error->code == ErrorCode::kUntrusted && mirror_support_ != MirrorSupport::kNone) error.reset();
+  return error;
+}
+
 std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answered) {
   if (!state_result_) return state_result_.error();
   if (newest_manifest_) {
@@ -295,9 +302,7 @@ std::optional<Error> Resolver::find_error(TimePoint now, bool have_paths_answere
     if (const std::optional<std::string> reason = records_.find_withdrawal_reason())
       return describe_error({ErrorCode::kNotFound, *reason});
   }
-  std::optional<Error> error = find_definite_error(now);
-  // No mirror has support beside an authoritative refusal.
-  if (error && error->code == ErrorCode::kUntrusted && mirror_support_ != MirrorSupport::kNone) error.reset();
+  std::optional<Error> error = find_path_error(now);
   Duration error_delay = delivered_manifest_ || is_waiting() ? kUnsignedErrorDelay : 0s;
   if (!error && outranking_record_) {
     repeat_unconfirmed_requests(now);

@@ -78,6 +78,9 @@ class Resolver final : public DirectoryClient {
   /// Returns whether the saved records of the channel's target are newer than the known ones.
   bool load_target_records();
   void save_version_record();
+
+  /// Returns the error that neither a path nor a mirror can refute.
+  [[nodiscard]] std::optional<Error> find_path_error(TimePoint now) const;
   [[nodiscard]] std::optional<Error> find_error(TimePoint now, bool have_paths_answered);
   [[nodiscard]] bool is_blocked_by_embargo() const;
 

@@ -250,11 +250,17 @@ class MirrorSync {
         node.cancel_fetch();
     };
     // An alias does not resolve, so each fetch resolves the version.
-    RANKCAST_RETURN_IF_ERROR(fetcher.fetch_content(to_string(version.reference), [&](Executor& executor) {
-      return content.make_output(executor, objects);
-    }));
-    result_.copied_bytes += content.count_bytes(objects);
-    return content.finish_export(objects);
+    CopyProgress& progress = interrupted_copies_[manifest.content_id];
+    const auto result = fetcher.fetch_content(to_string(version.reference), [&](Executor& executor) {
+      return content.make_output(executor, objects, progress);
+    });
+    const std::vector<GenerationRange> written_objects = std::exchange(progress.written_objects, {});
+    // Frequent changes of other names would otherwise keep a slow copy from completing any object.
+    if (!next_plan_) interrupted_copies_.erase(manifest.content_id);
+    result_.copied_bytes += content.count_bytes(written_objects);
+    const Result<> export_result = content.finish_export(written_objects);
+    RANKCAST_RETURN_IF_ERROR(result);
+    return export_result;
   }
 
   /// Frees the space of the contents that no console can use yet, except those of `kept_version`. Returns
@@ -262,9 +268,15 @@ class MirrorSync {
   bool discard_unused_contents(const MirroredVersion* kept_version) {
     std::set<const ContentExport*> used_contents;
     for (const MirroredVersion& version : plan_.versions) {
-      if (&version != kept_version && !is_version_installable(version)) continue;
+      // A version with a record is in use, also while it lacks an object.
+      const bool has_record =
+          !version.names.empty() &&
+          file_system_->get_status(options_->directory / version.names.front().files.front().get_path()) !=
+              std::nullopt;
+      if (&version != kept_version && !has_record && !is_version_installable(version)) continue;
       for (const Manifest& manifest : version.contents) {
-        if (&version == kept_version || list_missing_objects(version, manifest).empty())
+        if (&version == kept_version || !is_optional_content(manifest) ||
+            list_missing_objects(version, manifest).empty())
           used_contents.insert(&get_content(version, manifest));
       }
     }
@@ -355,6 +367,7 @@ class MirrorSync {
   std::map<std::string, ContentExport> contents_;  ///< By their directories.
   KeyExport keys_;
   std::map<std::string, uint64_t> expiry_times_;  ///< Of the current records, by their names.
+  std::map<ContentId, CopyProgress> interrupted_copies_;
   uint64_t renewal_time_ = 0;
   uint64_t verified_bytes_ = 0;
   uint64_t total_bytes_ = 0;   ///< To copy in this run.

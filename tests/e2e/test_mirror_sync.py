@@ -12,6 +12,7 @@ from test_mirrors import get_record_path
 
 CHANNEL = "/game/stable"
 COMMAND_COUNT = 12
+MAX_CHANGE_COUNT = 50
 
 # More than the origins send during a publish, so some commands end before their kill.
 MAX_REPLY_BYTES = 60_000
@@ -107,6 +108,23 @@ def test_withdrawal_rollback_and_renewal_do_not_wait_for_a_long_copy(network, mi
     wait_until(lambda: good.name.encode() in get_record_path(mirror, CHANNEL).read_bytes(), "the rollback")
     assert sync.is_running()
     sync.kill()
+
+
+def test_copy_resumes_within_an_object_after_each_change(network, mirror):
+    network.start_origins()
+    content = network.publish_content(8_000_000)
+    # Each connection stalls long before the end of the only object, until the next change restarts the copy.
+    relays = [network.start_relay(origin, client_byte_limit=2_000_000) for origin in network.origins]
+    sync = network.start_process(*mirror.make_sync_command("--timeout", 1000, origins=relays))
+    wait_until(lambda: any(relay.dropped_count for relay in relays), "the copy to stall")
+    for _ in range(MAX_CHANGE_COUNT):
+        path = get_record_path(mirror, network.publish_content(1000).name)
+        wait_until(lambda: path.exists() or not sync.is_running(), "the export of the change")
+        if get_record_path(mirror, content.name).exists():
+            break
+    assert get_record_path(mirror, content.name).exists()
+    sync.wait_for_exit()
+    network.fetch_content(content, [mirror])
 
 
 @pytest.mark.parametrize("object_name", ["0", "4"], ids=["data", "hash_page"])
