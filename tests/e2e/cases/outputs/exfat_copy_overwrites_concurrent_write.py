@@ -1,7 +1,7 @@
-"""Detects this fault: on FUSE exFAT, a commit destroys what a user writes to a new path while it fills that path.
+"""Detects this fault: on FUSE exFAT, a commit destroys what a user writes to a path that it is filling.
 
-The user does not check whether the path exists. The commit is stopped after it has created the file, and before its
-first write. It is then resumed, or killed and recovered.
+The user does not check whether the path exists. The commit is stopped after it has created the file, and
+before its first write. It is then resumed, or killed and recovered.
 
 Expected: the user's bytes survive, and the output has a whole version.
 """
@@ -22,7 +22,8 @@ volume = Volume("exfat", "disk", 64 << 20)
 problems = []
 for ending in ("resumed", "killed"):
     output = volume.directory / ending
-    user_file, user_bytes = (output / "profile.dat").absolute(), f"the profile of the {ending} commit".encode()
+    user_file = (output / "profile.dat").absolute()
+    user_bytes = f"the profile of the {ending} commit".encode()
     require_success(trees.fetch_tree("1", output))
     require_success(trees.fetch_tree("2", output, ["--stage"]))
     trace = Path(f"trace-{ending}")
@@ -30,12 +31,14 @@ for ending in ("resumed", "killed"):
     commit = start_output_command(
         trees, "commit", output,
         f"strace -f -o {trace} -P {user_file} -e trace=write -e inject=write:error=EINTR:signal=STOP:when=1")
-    require_condition(wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), 60), "the commit has not written")
+    is_stopped = wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), 60)
+    require_condition(is_stopped, "the commit has not written")
     user_file.write_bytes(user_bytes)
     os.kill(int(trace.read_text().split()[0]), signal.SIGCONT if ending == "resumed" else signal.SIGKILL)
     commit.wait_for_exit()
     require_success(run_output_command(trees, "recover", output))
-    if not any(path.is_file() and path.read_bytes().startswith(user_bytes) for path in volume.directory.rglob("*")):
+    paths = [path for path in volume.directory.rglob("*") if path.is_file()]
+    if not any(path.read_bytes().startswith(user_bytes) for path in paths):
         problems.append(f"the {ending} commit has lost the user's bytes")
     if list_wrong_files(output, versions[1]):
         problems.append(f"the {ending} commit has not installed the version")
