@@ -9,6 +9,10 @@
 namespace rankcast {
 namespace {
 
+bool is_backlog_stalled(const RouterStatus& status) {
+  return status.backlog_bytes > 0 && status.backlog_seconds == 0;
+}
+
 using nlohmann::json;
 
 constexpr size_t kSlowestRouterCount = 10;
@@ -64,7 +68,7 @@ json describe_router(const RouterReport& router) {
                       {"cpu_percent", status.cpu_percent},
                       {"starved_percent", status.starved_percent},
                       {"backlog_bytes", status.backlog_bytes},
-                      {"backlog_s", status.backlog_seconds},
+                      {"backlog_s", is_backlog_stalled(status) ? json() : json(status.backlog_seconds)},
                       {"waiting_fetches", status.waiting_count},
                       {"is_draining", status.is_draining},
                       {"version", status.version.empty() ? json() : json(status.version)}});
@@ -78,12 +82,14 @@ json describe_total(const std::vector<RouterReport>& routers) {
   size_t warm_count = 0;
   uint64_t backlog_bytes = 0;
   uint64_t max_backlog_seconds = 0;
+  bool is_stalled = false;
   for (const RouterReport& router : routers) {
     fetches.add_speeds(router.status.primary_fetches);
     usage.add_usage(router.status.usage);
     share_sum += get_cached_share(router.status);
     warm_count += get_cached_share(router.status) >= 1 ? 1 : 0;
     backlog_bytes += router.status.backlog_bytes;
+    is_stalled |= is_backlog_stalled(router.status);
     max_backlog_seconds = std::max(max_backlog_seconds, router.status.backlog_seconds);
   }
   json total = describe_fetches(fetches);
@@ -91,7 +97,7 @@ json describe_total(const std::vector<RouterReport>& routers) {
   total.update({{"router_count", routers.size()},
                 {"warm_router_count", warm_count},
                 {"backlog_bytes", backlog_bytes},
-                {"expected_end_s", max_backlog_seconds},
+                {"expected_end_s", is_stalled ? json() : json(max_backlog_seconds)},
                 {"cached_share", share_sum / static_cast<double>(std::max<size_t>(routers.size(), 1))}});
   return total;
 }
@@ -112,7 +118,13 @@ std::string format_speed(const json& rate_bps) {
 }
 
 std::string format_seconds(const json& seconds) {
+  if (seconds.is_null()) return "an unknown time";
   return format_duration(from_seconds(std::min(seconds.get<double>(), to_seconds(999h))));
+}
+
+std::string format_backlog_time(const json& seconds) {
+  if (seconds.is_null()) return "stalled";
+  return seconds == 0 ? "-" : format_seconds(seconds);
 }
 
 std::string format_usage(const json& total) {
@@ -154,8 +166,7 @@ std::string format_routers(const json& routers) {
          router["content_id"].is_null() ? "unknown name" : format_share(router["cached_share"]),
          router["active_fetches"].dump(), router["completed_fetches"].dump(), format_speed(speeds["p10_bps"]),
          format_speed(speeds["p50_bps"]), format_speed(speeds["p90_bps"]), format_speed(router["egress_bps"]),
-         router["backlog_s"] == 0 ? "-" : format_seconds(router["backlog_s"]),
-         router["cpu_percent"].dump() + "%", router["limit"],
+         format_backlog_time(router["backlog_s"]), router["cpu_percent"].dump() + "%", router["limit"],
          router["version"].is_null() ? json("< 0.5.0") : router["version"]});
   }
   std::string text = format_table(rows);

@@ -169,7 +169,8 @@ void EndpointMover::leave_remote_endpoints(TimePoint now) {
 bool EndpointMover::may_wait_at_all() const {
   const std::vector<const Endpoint*> open = table_->list_endpoints(&Endpoint::is_open);
   return open.size() <= kMaxPathRouterCount && std::ranges::all_of(open, [this](const Endpoint* endpoint) {
-           return endpoint->is_listed && endpoint->get_tier() == Endpoint::Tier{} &&
+           return endpoint->is_listed && !endpoint->is_draining() &&
+                  endpoint->get_tier() == Endpoint::Tier{} &&
                   table_->get_face(*endpoint).state == FaceState::kUp;
          });
 }
@@ -183,9 +184,11 @@ void EndpointMover::close_waiting_endpoints(TimePoint now) {
       table_->set_state(now, *endpoint, EndpointState::kActive);
     return;
   }
+  // A turn at another router replaces the service of a draining one.
+  const bool has_turn = !std::ranges::all_of(waiting, &Endpoint::is_draining);
   const bool is_served = std::ranges::any_of(table_->get_endpoints(), [&](const Endpoint& endpoint) {
     return endpoint.state == EndpointState::kActive && !is_waiting(endpoint) &&
-           now < endpoint.progress_time + kPathIdleTime;
+           !(has_turn && endpoint.is_draining()) && now < endpoint.progress_time + kPathIdleTime;
   });
   const Endpoint* earliest =
       is_served ? nullptr : std::ranges::min(waiting, {}, [this](const Endpoint* endpoint) {

@@ -50,6 +50,12 @@ void OverflowService::handle_face_up(TimePoint now, FaceId face_id) {
   // The client cannot judge an offer before it has measured its link.
   std::ignore = make_offers(now, {}, Overload::kNone, face_id, client);
   client.offer_time = now + kMinOfferInterval;
+  // A crowd can arrive within one update interval.
+  if (client.is_remote) {
+    ++remote_load_.client_count;
+    ++remote_load_.active_count;
+    router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load_);
+  }
   send_notice(face_id, client, overload, {});
   if (next_update_time_ != kNoDeadline) return;
   update_time_ = now;
@@ -81,7 +87,8 @@ TimePoint OverflowService::poll(TimePoint now) {
                 now >= client.offer_time ? make_offers(now, load, overload, face_id, client)
                                          : std::vector<ReferredRouter>());
   });
-  router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load);
+  remote_load_ = remote_load;
+  router_->load_meter.set_remote_load(faces_->get_options().worker_index, remote_load_);
   next_update_time_ = clients_.is_empty() ? kNoDeadline : now + kNoticeUpdateInterval;
   return next_update_time_;
 }

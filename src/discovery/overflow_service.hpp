@@ -39,6 +39,7 @@ class OverflowService final : private FaceListener {
   RouterDiscovery* router_;
   Random random_;
   FaceMap<Client> clients_;
+  RemoteLoad remote_load_;  // Of this worker.
   TimePoint update_time_;
   TimePoint next_update_time_ = kNoDeadline;
   uint64_t offer_count_ = 0;

@@ -103,7 +103,7 @@ void OverloadDetector::add_sample(TimePoint now, const PortStatus& port) {
 
 PortLoad OverloadDetector::get_port_load(const PortStatus& port) const {
   const auto make_load = [&](double rate_bps) {
-    return PortLoad{compute_send_time(port.backlog_bytes, rate_bps), static_cast<uint64_t>(rate_bps)};
+    return PortLoad{compute_send_time(port.trusted_backlog_bytes, rate_bps), static_cast<uint64_t>(rate_bps)};
   };
   if (is_overloaded(overload_)) return make_load(capacity_bps_);
   if (overload_ == Overload::kRefuted) return {.invites_return = true};

@@ -56,6 +56,9 @@ struct RouterOptions {
   PitLimits pit_limits;
   std::optional<double> egress_limit_bps;  ///< Caps the IP traffic of all workers to clients.
   ServicePolicy service_policy = ServicePolicy::kOrdered;
+
+  /// Without the declarations of consoles, it neither orders them nor makes offers, like a router of 0.4.0.
+  bool accepts_demand = true;
   BackgroundRunner run_in_background;  ///< Optional.
   DiscoveryOptions discovery;
 

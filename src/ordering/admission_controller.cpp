@@ -39,7 +39,7 @@ constexpr Duration kProbeInterval = 8s;
 constexpr Duration kProbeDuration = 1500ms;
 constexpr double kProbeLoad = 1.25;
 
-// One console that bypasses the bottleneck adds less. The mean goodput shows it with a delay.
+// One console that bypasses the bottleneck adds less. The median goodput shows it with a delay.
 constexpr double kMaxBypassGrowth = 1.07;
 constexpr Duration kBypassDelay = 3 * kPortSampleInterval;
 
@@ -188,7 +188,7 @@ bool AdmissionController::has_outgrown_capacity(TimePoint now) const {
   const bool is_checked =
       now < bypass_check_time_ + kBypassDelay && now > start_time_ + kProbePeriod && !cpu_headroom_;
   return goodputs_.get_mean(kSamplesPerPeriod / 2) >= (kMaxCapacityGrowth + tolerance) * min_capacity_ ||
-         (is_checked && goodputs_.get_mean() > (kMaxBypassGrowth + tolerance) * get_capacity());
+         (is_checked && goodputs_.get_median() > (kMaxBypassGrowth + tolerance) * get_capacity());
 }
 
 void AdmissionController::check_attempt(TimePoint now, const PortSample& sample) {

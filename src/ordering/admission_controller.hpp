@@ -20,8 +20,9 @@ struct PortSample {
   bool has_bypass_check = false;  ///< A console that may not cross the bottleneck is served in addition.
 
   // For PortStatus.
-  double backlogged_rate = 0;  ///< `demand_rate` without its limits for each console.
-  double link_rate = 0;        ///< Also counts the links of the faces whose queues run empty.
+  double declared_backlog_bytes = 0;  ///< `backlog_bytes` without its limit for each console.
+  double backlogged_rate = 0;         ///< `demand_rate` without its limits for each console.
+  double link_rate = 0;               ///< Also counts the links of the faces whose queues run empty.
   size_t console_count = 0;
 };
 

@@ -156,6 +156,7 @@ PortSample ConsoleTable::add_demands(double capacity) {
     console->demand_rate = std::min(console->demand_rate, max_rate);
     totals_.demand_rate += std::min(console->demand_rate, console->shown.limit);
     totals_.has_bypass_check |= console->needs_check && console->needs_bypass_check && console->is_served();
+    totals_.declared_backlog_bytes += console->fetch.weight * console->get_remaining_bytes();
     totals_.backlog_bytes += console->fetch.weight * std::min(console->get_remaining_bytes(), max_bytes);
   }
   return totals_;

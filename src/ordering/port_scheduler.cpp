@@ -122,14 +122,16 @@ void PortScheduler::update_schedule(TimePoint now) {
   const bool was_full = admission_.is_port_full();
   admission_.add_sample(now, stall_filter_.filter_sample(now, sample));
   const double availability = stall_filter_.get_availability();
-  status_ = {.is_full = admission_.is_port_full(),
-             .rate_bps = CHAR_BIT * availability * admission_.get_capacity(),
-             .is_rate_confirmed = admission_.is_rate_confirmed(),
-             .send_bps = CHAR_BIT * availability * admission_.get_goodput(),
-             .demand_bps = CHAR_BIT * sample.backlogged_rate,
-             .link_bps = CHAR_BIT * sample.link_rate,
-             .backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes)),
-             .console_count = sample.console_count};
+  status_ = {
+      .is_full = admission_.is_port_full(),
+      .rate_bps = CHAR_BIT * availability * admission_.get_capacity(),
+      .is_rate_confirmed = admission_.is_rate_confirmed(),
+      .send_bps = CHAR_BIT * availability * admission_.get_goodput(),
+      .demand_bps = CHAR_BIT * sample.backlogged_rate,
+      .link_bps = CHAR_BIT * sample.link_rate,
+      .backlog_bytes = static_cast<uint64_t>(std::min(sample.declared_backlog_bytes, kMaxBacklogBytes)),
+      .trusted_backlog_bytes = static_cast<uint64_t>(std::min(sample.backlog_bytes, kMaxBacklogBytes)),
+      .console_count = sample.console_count};
   if (status_.is_full) model_end_time_ = now + kModelLifetime;
   if (now < model_end_time_ && admission_.get_capacity() > 0) {
     deadlines_.update_deadlines(now, availability * interval_s, admission_.get_capacity(), table_);
@@ -144,7 +146,7 @@ void PortScheduler::update_schedule(TimePoint now) {
 void PortScheduler::measure_consoles() {
   std::vector<Console*> consoles = table_.list_connected_consoles();
   update_shown_rates(
-      consoles, status_.is_full
+      consoles, status_.is_full && policy_ == ServicePolicy::kOrdered
                     ? std::optional<OrderedPort>(
                           {served_share_, admission_.has_room() && stall_filter_.get_availability() == 1})
                     : std::nullopt);
@@ -153,9 +155,9 @@ void PortScheduler::measure_consoles() {
 
 void PortScheduler::order_consoles(TimePoint now) {
   status_.fair_rate_bps = std::min(status_.rate_bps, CHAR_BIT * deadlines_.get_fair_rate());
-  const double admitted_rate = policy_ == ServicePolicy::kEqual ? INFINITY : admission_.get_admitted_rate();
-  served_share_ =
-      admit_consoles(now, {admission_.get_capacity(), admitted_rate, deadlines_.get_fair_rate()}, table_);
+  if (policy_ == ServicePolicy::kEqual) return;
+  served_share_ = admit_consoles(
+      now, {admission_.get_capacity(), admission_.get_admitted_rate(), deadlines_.get_fair_rate()}, table_);
   for (const auto& [fetch_id, console] : table_.get_consoles()) {
     status_.served_count += console.status.state == ServiceState::kServed ? 1 : 0;
     status_.waiting_count += console.status.state == ServiceState::kWaiting ? 1 : 0;

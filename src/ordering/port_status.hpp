@@ -4,8 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/time.hpp"
-
 namespace rankcast {
 
 /// Sizes and rates count content bytes.
@@ -18,17 +16,12 @@ struct PortStatus {
   double demand_bps = 0;  ///< What the links of all consoles could take, those of the waiting ones included.
   double link_bps = 0;    ///< Also counts the links of the consoles for which the router has no data queued.
   uint64_t backlog_bytes = 0;  ///< What this router has yet to send for the running fetches.
+
+  /// The same without the excess of the largest declarations, which can be false. It directs the overflow.
+  uint64_t trusted_backlog_bytes = 0;
   size_t console_count = 0;
   size_t served_count = 0;  ///< Consoles.
   size_t waiting_count = 0;
-
-  /// Returns the time in which the port sends its backlog, or 0 unless it is full. A new console whose fetch
-  /// has the size of the others finishes at about that time.
-  [[nodiscard]] Duration get_backlog_time() const {
-    constexpr double kMaxSeconds = 1e7;
-    return from_seconds(is_full ? std::min(8 * static_cast<double>(backlog_bytes) / rate_bps, kMaxSeconds)
-                                : 0);
-  }
 };
 
 }  // namespace rankcast

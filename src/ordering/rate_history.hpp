@@ -1,6 +1,7 @@
 // The recent samples of one rate of a port, and its peak.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numeric>
@@ -39,6 +40,14 @@ class RateHistory {
   [[nodiscard]] double get_mean(size_t count = kSamplesPerPeriod, size_t skipped_count = 0) const {
     const auto rates = std::span(rates_).subspan(skipped_count, count);
     return std::accumulate(rates.begin(), rates.end(), 0.0) / static_cast<double>(count);
+  }
+
+  /// Returns the median of the last period, which a short dip does not lower.
+  [[nodiscard]] double get_median() const {
+    auto rates = rates_;
+    const auto period = std::span(rates).first(kSamplesPerPeriod);
+    std::ranges::sort(period);
+    return std::midpoint(period[(kSamplesPerPeriod / 2) - 1], period[kSamplesPerPeriod / 2]);
   }
 
   /// Returns the highest mean that has lasted for two periods.

@@ -246,7 +246,7 @@ TEST_F(OverloadDetectorTest, FallUnderTenfoldDemandRefutesNothing) {
 }
 
 TEST_F(OverloadDetectorTest, ReportsItsBacklogWhileItFills) {
-  const PortStatus port{.send_bps = 80, .demand_bps = 80, .link_bps = 400, .backlog_bytes = 1000};
+  const PortStatus port{.send_bps = 80, .demand_bps = 80, .link_bps = 400, .trusted_backlog_bytes = 1000};
   add_samples(500ms, port);
   EXPECT_EQ(detector.get_port_load(port),
             (PortLoad{.backlog_time = 100s, .capacity_bps = 80, .is_filling = true}));

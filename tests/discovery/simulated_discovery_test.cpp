@@ -114,8 +114,10 @@ SEEDED_TEST(SimulatedDiscoveryTest, ConsolesOfAFullRegionUseTheBootstrapRoutersO
   const std::string faults = R"(action = "crash", indices = [2], at_s = 0},
     {group = "edge", action = "set_rate", regions = [1], egress = true, rate_multiplier = 0.15, at_s = 0)";
   const std::string text = make_scenario_text(16, 10, faults);
-  // Routers that share their ports equally make no offers.
-  const SimulatedRun run = simulate_discovery(text + "[run]\nservice = 'equal'\n");
+  // Routers that receive no declarations make no offers.
+  const SimulatedRun run = simulate_text(
+      text, {.payload_mode = PayloadMode::kOmitted,
+             .configure_router = [](size_t, RouterOptions& options) { options.accepts_demand = false; }});
   ASSERT_EQ(run.get_metric("unexpected_result_count"), 0) << run.summary;
   EXPECT_THAT(run.get_metric("remote_byte_ratio"), testing::AllOf(testing::Gt(0), testing::Lt(0.02)));
   const SimulatedRun ordered_run = simulate_discovery(text);

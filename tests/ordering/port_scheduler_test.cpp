@@ -186,6 +186,17 @@ TEST(PortSchedulerTest, UpdatesTheScheduleOfThousandsInTheBackground) {
   EXPECT_EQ(scheduler.get_status().console_count, kReportCount);
 }
 
+TEST(PortSchedulerTest, ReportsTheWholeBacklogOfAFewLargeFetches) {
+  PortScheduler scheduler(ServicePolicy::kEqual, 1);
+  std::vector<FaceReport> reports;
+  reports.reserve(10);
+  for (size_t index = 0; index < 10; ++index)
+    reports.push_back(make_report({.link_rate = 1e6, .remaining_bytes = index == 0 ? 1e8 : 1e6}, index, 0));
+  scheduler.exchange_reports(TimePoint(1s), 0, reports);
+  EXPECT_EQ(scheduler.get_status().backlog_bytes, 109'000'000);
+  EXPECT_EQ(scheduler.get_status().trusted_backlog_bytes, 13'000'000);
+}
+
 TEST(PortSchedulerTest, OrdersAPortWhoseRateNeverSettles) {
   const Comparison result = compare_policies(make_crowd(), [](double time_s) {
     return kPortRate / 2 * (1 + (0.25 * std::sin(1.7 * time_s)) + (0.15 * std::sin(0.6 * time_s)));
