@@ -16,8 +16,9 @@ reloads the trust, restores another backup or kills a recovery, and an `unpublis
 | The disk cache's file of the catalog | Rejected. It is optional, has copied records of any network, and follows the catalog when that forgets |
 | **The latest record of every name that a log has shown** | Built. The records are shared with the catalog, and one file per network key saves them |
 
-A sequence number cannot say whether a record has been dealt with, because a recovery outnumbers also what it has not seen. The slot can: it rises with every change, and the recovery now chooses one above all reports.
-A record with a higher number but no higher slot is therefore a fork, and the router keeps both. That needs no acknowledgement message, and survives every restart. Two further changes of the name also end a fork, which we accept.
+A sequence number cannot say whether a record has been dealt with, because a recovery outnumbers also what it has not seen. The slot can: it rises with every change, and a recovery passes the slots of the reports that it lists.
+Another change with a higher number but no higher slot is therefore a fork, and the router keeps both. That needs no acknowledgement message, and survives every restart.
+At first every recovery added a slot, so [a repeated one hid a fork](bugs/restores/repeated-recovery-hides-missed-withdrawal.md). Commands that pass the slot of a fork still end it, which we accept.
 
 The file is replaced whole, with a pause of 100 ms plus 0.1 ms per name. An append-only file would write less, but needs its own parser and compaction.
 

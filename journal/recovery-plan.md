@@ -29,6 +29,7 @@ Removals are deferred in memory: after a restart the entries are uploads, and th
 
 ## Limits
 
-- A stored content that is marked complete counts as whole, although the verification after the restore may still find a hole in every copy. Its publish must then be repeated.
+- A copy that is marked complete is verified first only if a reported change moves a channel to it, or damage is already known, because a whole store can take hours.
+  It is lost only if one generation is damaged on all origins. If the later verification finds such a hole in another content, its publish must be repeated.
 - The command and the origins must both have 0.6.0. Other pairs refuse each other before the first write.
 - A repeated `--at-release` of an earlier release writes a record, so a recovery from an older backup lists that switch as `cancelled`.

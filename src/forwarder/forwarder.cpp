@@ -18,7 +18,7 @@ Forwarder::Forwarder(const RouterOptions& options, const TrustStore& trust_store
       revocations_(routing_, store, disk_cache) {
   if (options.disk_cache) record_file_.emplace(*options.disk_cache, routing_);
   if (options.state_directory) {
-    head_file_.emplace(*options.state_directory, options.faces.identity->get_root_key(), routing_);
+    head_file_.emplace(*options.state_directory, faces, routing_);
     revoked_node_writer_.emplace(*options.state_directory);
   }
   const RetentionClassifier classify_key = [this](const GenerationKey& key) {

@@ -33,15 +33,15 @@ Result<> write_head_file(FileSystem& file_system, const std::filesystem::path& p
 
 }  // namespace
 
-RecordHeadFile::RecordHeadFile(const StateDirectoryOptions& options, const PublicKey& root_key,
+RecordHeadFile::RecordHeadFile(const StateDirectoryOptions& options, const FaceTable& faces,
                                RoutingAgent& routing)
-    : file_system_(options.file_system),
+    : options_(options),
+      faces_(&faces),
       tasks_(*options.executor),
-      path_(options.directory / fmt::format("{}{}{}.heads", format_hex(root_key.bytes),
-                                            options.instance_label.empty() ? "" : "-",
-                                            options.instance_label)),
+      root_key_(faces.get_options().identity->get_root_key()),
+      written_path_(get_path()),
       heads_(&routing.get_logged_heads()) {
-  if (Result<std::vector<NameRecord>> records = read_head_file(*file_system_, path_)) {
+  if (Result<std::vector<NameRecord>> records = read_head_file(*options.file_system, written_path_)) {
     routing.add_saved_heads(std::move(*records));
   } else {
     spdlog::warn("{}; a recovery gets no earlier record from this router", records.error().message);
@@ -49,7 +49,17 @@ RecordHeadFile::RecordHeadFile(const StateDirectoryOptions& options, const Publi
   written_revision_ = heads_->get_revision();
 }
 
+std::filesystem::path RecordHeadFile::get_path() const {
+  return options_.directory / fmt::format("{}{}{}.heads", format_hex(root_key_.bytes),
+                                          options_.instance_label.empty() ? "" : "-",
+                                          options_.instance_label);
+}
+
 TimePoint RecordHeadFile::poll(TimePoint now) {
+  if (const PublicKey& root_key = faces_->get_options().identity->get_root_key(); root_key != root_key_) {
+    root_key_ = root_key;
+    written_revision_.reset();
+  }
   if (written_revision_ == heads_->get_revision()) return kNoDeadline;
   if (now < next_write_time_) return next_write_time_;
   written_revision_ = heads_->get_revision();
@@ -58,12 +68,19 @@ TimePoint RecordHeadFile::poll(TimePoint now) {
                             (static_cast<int64_t>(heads_->get_names().size()) * kHeadWriteIntervalPerRecord);
   tasks_.submit_task(
       0,
-      [file_system = file_system_, path = path_, records = heads_->list_records()] {
-        return write_head_file(*file_system, path, records);
+      [file_system = options_.file_system, path = get_path(), previous_path = written_path_,
+       records = heads_->list_records()] {
+        return write_head_file(*file_system, path, records).and_then([&] {
+          return path == previous_path ? Result<>{} : file_system->remove_file(previous_path);
+        });
       },
-      [this, interval](TimePoint end_time, const Result<>& result) {
+      [this, interval, path = get_path()](TimePoint end_time, const Result<>& result) {
         next_write_time_ = end_time + (result ? interval : std::max(interval, kHeadWriteRetryDelay));
-        if (!result) written_revision_.reset();
+        if (result) {
+          written_path_ = path;
+        } else {
+          written_revision_.reset();
+        }
         if (!std::exchange(has_failed_, !result) && !result)
           spdlog::warn("cannot save the latest records (--state-directory): {}", result.error().message);
       });

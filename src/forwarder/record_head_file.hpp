@@ -10,16 +10,21 @@ namespace rankcast {
 
 class RecordHeadFile {
  public:
-  /// Gives `routing` the records that an earlier run has saved for the network of `root_key`. It blocks.
-  RecordHeadFile(const StateDirectoryOptions& options, const PublicKey& root_key, RoutingAgent& routing);
+  /// Gives `routing` the records that an earlier run has saved for the network of the identity of `faces`. It
+  /// blocks.
+  RecordHeadFile(const StateDirectoryOptions& options, const FaceTable& faces, RoutingAgent& routing);
 
   /// Call it after RoutingAgent::poll(). Returns the next deadline.
   TimePoint poll(TimePoint now);
 
  private:
-  FileSystem* file_system_;
+  [[nodiscard]] std::filesystem::path get_path() const;
+
+  StateDirectoryOptions options_;
+  const FaceTable* faces_;
   TaskScope tasks_;
-  std::filesystem::path path_;
+  PublicKey root_key_;  ///< A reload can rotate it, and the file then moves.
+  std::filesystem::path written_path_;
   const RecordHeads* heads_;
   std::optional<uint64_t> written_revision_;      ///< Empty after a failed write.
   TimePoint next_write_time_ = TimePoint::min();  ///< kNoDeadline during a write.

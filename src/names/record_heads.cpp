@@ -15,6 +15,13 @@ bool has_trusted_number(const NameRecord& record, const TrustStore& trust_store)
   return trust_store.is_key_trusted(record.get_ordering_key(), record.get_name());
 }
 
+/// A recovery may remove a release time, and changes nothing else of a manifest.
+bool keeps_embargo(const Manifest& later, const Manifest& earlier) {
+  if (!later.embargo || !earlier.embargo) return true;
+  return (!later.embargo->release_time || later.embargo->release_time == earlier.embargo->release_time) &&
+         (earlier.is_embargoed() || !later.is_embargoed());
+}
+
 bool replaces_head(const NameRecord& later, const NameRecord& earlier, const TrustStore& trust_store) {
   return includes_change(later, earlier) && !is_loss_marker(later, earlier) &&
          (later.signer_key == earlier.signer_key || has_trusted_number(later, trust_store));
@@ -26,19 +33,38 @@ uint64_t get_change_timestamp(const NameRecord& record) {
   return std::visit([](const auto& change) { return change.timestamp; }, record.change);
 }
 
-bool includes_change(const NameRecord& later, const NameRecord& earlier) {
-  if (later.sequence_number == earlier.sequence_number) return later == earlier || supersedes(later, earlier);
-  return is_slot_open(later.sequence_number, earlier.sequence_number);
+bool is_same_change(const NameRecord& left, const NameRecord& right) {
+  const ChannelPointer* pointer = left.get_channel_pointer();
+  return left.change.index() == right.change.index() && left.get_reference() == right.get_reference() &&
+         get_change_timestamp(left) == get_change_timestamp(right) &&
+         (pointer == nullptr || pointer->target == right.get_channel_pointer()->target);
 }
 
-bool is_loss_marker(const NameRecord& record, uint64_t lost_timestamp) {
+bool includes_change(const NameRecord& later, const NameRecord& earlier) {
+  if (later.sequence_number == earlier.sequence_number) return later == earlier || supersedes(later, earlier);
+  if (get_slot(later.sequence_number) != get_slot(earlier.sequence_number))
+    return is_slot_open(later.sequence_number, earlier.sequence_number);
+  return later.sequence_number > earlier.sequence_number && is_same_change(later, earlier) &&
+         (later.get_manifest() == nullptr || keeps_embargo(*later.get_manifest(), *earlier.get_manifest()));
+}
+
+uint64_t get_loss_marker_timestamp(const NameRecord& lost) {
+  // All scheduled switches have one timestamp.
+  const ChannelPointer* pointer = lost.get_channel_pointer();
+  return pointer != nullptr ? std::max(pointer->timestamp, kScheduledSwitchTimestamp + 1)
+                            : get_change_timestamp(lost);
+}
+
+bool is_loss_marker(const NameRecord& record, const Manifest& lost) {
   return std::holds_alternative<Tombstone>(record.change) && !is_migrated(record) &&
-         get_change_timestamp(record) == lost_timestamp;
+         get_change_timestamp(record) == lost.timestamp;
 }
 
 bool is_loss_marker(const NameRecord& record, const NameRecord& lost) {
-  return !std::holds_alternative<Tombstone>(lost.change) &&
-         is_loss_marker(record, get_change_timestamp(lost));
+  if (const Manifest* manifest = lost.get_manifest()) return is_loss_marker(record, *manifest);
+  return lost.get_channel_pointer() != nullptr && record.get_manifest() == nullptr &&
+         !is_same_change(record, lost) && record.sequence_number > lost.sequence_number &&
+         get_change_timestamp(record) == get_loss_marker_timestamp(lost);
 }
 
 bool RecordHeads::add_record(const RecordPointer& record, const TrustStore& trust_store) {

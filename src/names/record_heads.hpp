@@ -11,15 +11,22 @@ namespace rankcast {
 /// Returns the timestamp of the record's change, which a recovery keeps.
 uint64_t get_change_timestamp(const NameRecord& record);
 
-/// Returns whether `later` equals `earlier`, or follows it on the same branch. The slot rises with each
-/// change, and a recovery chooses a slot above those of all records that it has seen.
+/// Returns whether two records of a name have the same publication, channel change or unpublish. Epochs
+/// cannot tell, because a recovery raises them too.
+bool is_same_change(const NameRecord& left, const NameRecord& right);
+
+/// Returns whether `later` repeats `earlier`, or follows it on the same branch. The slot rises with each
+/// change. A recovery keeps the slot, unless it has to pass a record that it has seen and does not repeat.
 bool includes_change(const NameRecord& later, const NameRecord& earlier);
 
-/// Returns whether `record` is the tombstone by which a recovery has ended a change with `lost_timestamp`,
-/// because no origin had its content. The studio has not withdrawn that change, so another backup can return
-/// it.
-bool is_loss_marker(const NameRecord& record, uint64_t lost_timestamp);
+/// A *loss marker* is the record by which a recovery has replaced a change whose content no origin had: a
+/// tombstone, or a pointer to an earlier target. The studio has not withdrawn that change, so another backup
+/// can return it.
 bool is_loss_marker(const NameRecord& record, const NameRecord& lost);
+bool is_loss_marker(const NameRecord& record, const Manifest& lost);
+
+/// Returns the timestamp that identifies a loss marker of `lost`.
+uint64_t get_loss_marker_timestamp(const NameRecord& lost);
 
 class RecordHeads {
  public:

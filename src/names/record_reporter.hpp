@@ -25,7 +25,11 @@ class RecordReporter {
 
   /// Checks only the signatures of a neighbor's report, because the trust can change.
   ReportResult handle_report(FaceId face_id, const RecordPointer& record);
-  void remove_neighbor(FaceId face_id) { outboxes_.erase(face_id); }
+
+  /// The reports that were on their way there take another route.
+  void remove_neighbor(FaceId face_id) {
+    if (outboxes_.erase(face_id) > 0) reported_origin_ids_.clear();
+  }
 
   /// Queues each head that the logs of `origin_ids` do not include, unless the neighbor already has it.
   void queue_reports(std::span<const FaceId> face_ids, std::span<const NodeId> origin_ids);

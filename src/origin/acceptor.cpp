@@ -120,6 +120,7 @@ Acceptor::Decision Acceptor::apply_request(const std::string& name, const Prepar
     return make_refusal(trust.error());
   if (std::ranges::count(request.founder_ids, node_id_) > 0)
     membership_->found_network(request.founder_ids.size());
+  if (request.ballot.round > 0) membership_->prepare_change(name);
   return promise_ballot(name, request.ballot);
 }
 

@@ -135,7 +135,7 @@ void Inventory::remove_superseded(const NameRecord& record) {
 
 bool Inventory::retain_content(const Entry& entry, const NameRecord& record, bool is_durable) {
   if (delegate_->is_content_reserved(*entry.manifest, is_durable ? nullptr : &record) ||
-      (is_loss_marker(record, entry.manifest->timestamp) && has_files(entry.manifest->content_id)))
+      (is_loss_marker(record, *entry.manifest) && has_files(entry.manifest->content_id)))
     return true;
   if (deferred_removals_) deferred_removals_->insert(get_reference(*entry.manifest));
   return deferred_removals_.has_value();

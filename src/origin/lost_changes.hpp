@@ -22,13 +22,22 @@ class LostChanges {
   bool wait_for_reports() { return collector_->wait_for_first_survey(); }
 
   /// The same before a scheduled release or switch, for which a proven store waits for nothing.
-  bool wait_for_reports_of_snapshot() { return !may_be_snapshot_ || wait_for_reports(); }
+  bool wait_for_reports_of_snapshot() {
+    has_schedule_ = true;
+    return !may_be_snapshot_ || wait_for_reports();
+  }
 
-  [[nodiscard]] bool is_lost(const NameRecord& record) const;
-  [[nodiscard]] std::vector<RecordPointer> find_records(std::string_view name) const;
+  /// Call it once the origin has caught up. A schedule that arrives later comes from no snapshot.
+  void end_startup() { may_be_snapshot_ = may_be_snapshot_ && has_schedule_; }
+
+  enum class VoteRule : uint8_t { kExplainsReport, kIgnored };
+
+  [[nodiscard]] bool is_lost(const NameRecord& record, VoteRule vote_rule = VoteRule::kExplainsReport) const;
+  [[nodiscard]] std::vector<RecordPointer> find_records(std::string_view name,
+                                                        VoteRule vote_rule = VoteRule::kExplainsReport) const;
 
   /// Returns those of all names.
-  std::vector<RecordPointer> list_records();
+  std::vector<RecordPointer> list_records(VoteRule vote_rule = VoteRule::kExplainsReport);
 
   /// Increases whenever the result of list_records() may change.
   [[nodiscard]] uint64_t get_revision() const {
@@ -40,6 +49,7 @@ class LostChanges {
   const RecordHeads* reports_;
   ReportCollector* collector_;
   bool may_be_snapshot_;
+  bool has_schedule_ = false;
   std::set<std::string> reported_names_;  ///< Includes each name with a report that outnumbers its record.
 };
 

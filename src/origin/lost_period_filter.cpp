@@ -52,7 +52,8 @@ void LostPeriodFilter::handle_catch_up(TimePoint now, std::span<const OriginRepo
     if (!is_lost(*record, epoch, intact_origin_ids)) continue;
     spdlog::warn("{} was lost before epoch {}, so it stays unpublished", record->get_name(), epoch);
     // A log cannot retract an entry. Any later vote has a higher epoch than this tombstone.
-    const Tombstone marker = make_tombstone({record->get_name()}, get_change_timestamp(*record), marker_key_);
+    const Tombstone marker =
+        make_tombstone({record->get_name()}, get_loss_marker_timestamp(*record), marker_key_);
     handle_record_(now, std::make_shared<const NameRecord>(sign_name_record(
                             record->sequence_number + 1, marker, RecordStage::kCommitted, marker_key_)));
   }

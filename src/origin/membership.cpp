@@ -44,6 +44,7 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
     if (const auto* record = std::get_if<MembershipRecord>(&loaded_record.record)) record_ = *record;
   }
   durable_round_ = record_.max_round;
+  has_durable_fingerprint_ = record_.fingerprint.has_value();
   is_new_store_ &= record_.max_round == 0;
   is_original_store_ =
       record_.fingerprint == fingerprint_ || record_.fingerprint == compute_sha256(fingerprint_);
@@ -51,8 +52,8 @@ Membership::Membership(NodeId node_id, uint16_t configured_count, const Store& s
     spdlog::warn("the store was copied, restored or damaged, so it catches up like an empty one");
     record_.fingerprint.reset();
   }
-  // Empty replacements that have once run together say nothing about a backup that is restored beside them.
-  if (record_.fingerprint && !has_name_record(loaded) && !may_have_lost_changes()) {
+  is_intact_without_records_ = record_.fingerprint && !has_name_record(loaded) && !may_have_lost_changes();
+  if (is_intact_without_records_) {
     record_.fingerprint.reset();
     is_original_store_ = false;
     is_new_store_ = true;
@@ -79,6 +80,7 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
     start_read(now, unix_time);
     deadline = now;
   }
+  if (is_intact_without_records_ && phase_ == Phase::kReadingLogs) write_record();
   // An intact store has all that it has acknowledged, so a full disk must not keep it from the vote that
   // frees it.
   if (phase_ == Phase::kStoringLogs &&
@@ -98,6 +100,7 @@ TimePoint Membership::poll(TimePoint now, uint64_t unix_time) {
     deadline = now;
   }
   if (phase_ == Phase::kCurrent) {
+    if (!is_discovering_) lost_changes_->end_startup();
     advance_replicated_version();
     deadline = std::min(deadline, outnumber_lost_changes(now, unix_time));
   }
@@ -178,17 +181,17 @@ void Membership::handle_reports(TimePoint now, std::span<const OriginReport> rep
 
 void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
                                  uint64_t unix_time) {
-  if (record_.fingerprint && is_replaced(reports)) {
+  if ((record_.fingerprint || is_intact_without_records_) && is_replaced(reports)) {
+    is_intact_without_records_ = false;
     spdlog::warn("another store has replaced this one, so it catches up like an empty one");
     record_.fingerprint.reset();
     write_record();
   }
 
-  const auto intact_count =
-      static_cast<size_t>(std::ranges::count_if(reports, [this](const OriginReport& report) {
-        return report.status.state >= VoterState::kIntact &&
-               (record_.fingerprint || get_member_id(report) != record_.member_ids.front());
-      }));
+  auto intact_count = static_cast<size_t>(std::ranges::count_if(reports, [this](const OriginReport& report) {
+    return report.status.state >= VoterState::kIntact &&
+           (record_.fingerprint || get_member_id(report) != record_.member_ids.front());
+  }));
   const auto current_count = static_cast<size_t>(std::ranges::count(
       reports, VoterState::kCurrent, [](const OriginReport& report) { return report.status.state; }));
   // Without a witness, a store that has not caught up since its start may be a snapshot, which looks intact.
@@ -197,10 +200,13 @@ void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> re
   // can have missed a run that has written no witness.
   const bool is_own_store_proven =
       witness_proof_ == WitnessProof::kRemounted && current_count + 1 >= get_read_quorum(origin_count);
-  const auto unproven_count =
-      static_cast<size_t>(std::ranges::count_if(reports, [&](const OriginReport& report) {
-        return is_unproven(report) && !(is_own_store_proven && report.origin_id == node_id_);
-      }));
+  auto unproven_count = static_cast<size_t>(std::ranges::count_if(reports, [&](const OriginReport& report) {
+    return is_unproven(report) && !(is_own_store_proven && report.origin_id == node_id_);
+  }));
+  if (is_intact_without_records_ && intact_count > 0) {
+    ++intact_count;
+    if (witness_proof_ != WitnessProof::kComplete && !is_own_store_proven) ++unproven_count;
+  }
   const auto count_reliable_stores = [&](size_t store_count) {
     return intact_count - std::min({unproven_count, intact_count, (store_count - 1) / 2});
   };
@@ -233,7 +239,16 @@ void Membership::decide_catch_up(TimePoint now, std::span<const OriginReport> re
     store_logs(origin_count, reports);
     return;
   }
-  if (const std::optional<std::string> name = find_overruled_name()) {
+  decide_epoch_skip(now, reports, origin_count, intact_count, unix_time, had_to_recover);
+}
+
+void Membership::decide_epoch_skip(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
+                                   size_t intact_count, uint64_t unix_time, bool had_to_recover) {
+  // If a majority of the stores is lost, it can have had the record of a vote that the others still have.
+  const LostChanges::VoteRule vote_rule = intact_count >= get_read_quorum(origin_count)
+                                              ? LostChanges::VoteRule::kExplainsReport
+                                              : LostChanges::VoteRule::kIgnored;
+  if (const std::optional<std::string> name = find_overruled_name(vote_rule)) {
     require_recovery(had_to_recover, fmt::format("a router has a change of {} that no store has", *name));
   } else if (!lost_changes_->wait_for_reports()) {
     wait_reason_ = "too few stores are intact, so it waits for the reports of the routers";
@@ -248,9 +263,9 @@ void Membership::require_recovery(bool is_logged, std::string reason) {
   if (!is_logged) spdlog::warn("the origin serves, but accepts no change: {}", wait_reason_);
 }
 
-std::optional<std::string> Membership::find_overruled_name() {
+std::optional<std::string> Membership::find_overruled_name(LostChanges::VoteRule vote_rule) {
   const bool has_epochs = has_voted_record();
-  for (const RecordPointer& record : lost_changes_->list_records()) {
+  for (const RecordPointer& record : lost_changes_->list_records(vote_rule)) {
     // A new name of an earlier epoch was lost before that epoch started.
     if (routing_->get_catalog().get_records(record->get_name()).find_current_record() ||
         (has_epochs && get_epoch(record->sequence_number) >= get_epoch(record_.max_round)))
@@ -267,10 +282,14 @@ TimePoint Membership::outnumber_lost_changes(TimePoint now, uint64_t unix_time) 
   checked_lost_revision_ = lost_changes_->get_revision();
   const auto is_harmless = [this](const RecordPointer& record) {
     return get_epoch(record->sequence_number) < get_epoch(record_.max_round) ||
-           get_epoch(record->sequence_number) >= kMaxEpoch || !lost_changes_->is_lost(*record) ||
-           !routing_->get_catalog().get_records(record->get_name()).find_current_record();
+           get_epoch(record->sequence_number) >= kMaxEpoch || !lost_changes_->is_lost(*record);
   };
-  if (std::ranges::all_of(records, is_harmless)) return kNoDeadline;
+  std::erase_if(records, [&](const RecordPointer& record) {
+    return is_harmless(record) ||
+           (outnumbering_epochs_.contains(record->get_name()) &&
+            !routing_->get_catalog().get_records(record->get_name()).find_current_record());
+  });
+  if (records.empty()) return kNoDeadline;
   routing_->read_logs(now, [=, this](TimePoint /*now*/, std::span<const OriginReport> reports, bool is_last) {
     if (!has_read_quorum(reports)) {
       if (is_last) checked_lost_revision_ = 0;
@@ -281,9 +300,13 @@ TimePoint Membership::outnumber_lost_changes(TimePoint now, uint64_t unix_time) 
         std::max<uint64_t>(get_median_time(reports).value_or(unix_time) / 1'000'000, 1) - 1;
     for (const RecordPointer& record : records) {
       if (is_harmless(record)) continue;
+      const std::string& name = record->get_name();
+      uint64_t& epoch = outnumbering_epochs_[name];
+      epoch = std::max({epoch, get_epoch(record->sequence_number) + 1, clock_epoch});
+      if (!routing_->get_catalog().get_records(name).find_current_record()) continue;
       spdlog::warn("a router has a change of {} that no store has; see `rankcast recover-history --dry-run`",
-                   record->get_name());
-      start_epoch(std::max(get_epoch(record->sequence_number) + 1, clock_epoch), record_.origin_count);
+                   name);
+      prepare_change(name);
     }
     return true;
   });
@@ -301,6 +324,19 @@ bool Membership::skip_to_new_epoch(TimePoint now, std::span<const OriginReport> 
   // Publishers take the epoch from the round.
   record_.max_round = std::max(record_.max_round, new_epoch_ * kSlotsPerEpoch);
   return true;
+}
+
+void Membership::begin_recovery() {
+  if (phase_ != Phase::kReadingLogs) return;
+  record_.fingerprint.reset();
+  is_original_store_ = is_intact_without_records_ = false;
+  write_record();
+}
+
+void Membership::prepare_change(const std::string& name) {
+  const auto epoch = outnumbering_epochs_.extract(name);
+  if (epoch && epoch.mapped() > get_epoch(record_.max_round))
+    start_epoch(epoch.mapped(), record_.origin_count);
 }
 
 void Membership::start_epoch(uint64_t epoch, size_t origin_count) {
@@ -422,13 +458,19 @@ void Membership::reserve_round(uint64_t round) {
 
 void Membership::write_record() {
   MembershipRecord record = record_;
+  if (is_intact_without_records_ && routing_->get_catalog().get_name_count() == 0)
+    record.fingerprint = fingerprint_;
   if (is_original_store_ && !record.fingerprint) record.fingerprint = compute_sha256(fingerprint_);
   // A restart before the end of the catch-up must see the lower count as a change again.
   if (phase_ < Phase::kStoringMembership && record.origin_count < previous_origin_count_) {
     record.origin_count = static_cast<uint16_t>(previous_origin_count_);
     record.configured_count = previous_configured_count_;
   }
-  writer_->write_record(record, [this, round = record_.max_round] { durable_round_ = round; });
+  writer_->write_record(record,
+                        [this, round = record_.max_round, has_fingerprint = record.fingerprint.has_value()] {
+                          durable_round_ = round;
+                          has_durable_fingerprint_ = has_fingerprint;
+                        });
 }
 
 VoterStatus Membership::get_status() const {

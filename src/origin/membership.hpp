@@ -48,6 +48,16 @@ class Membership {
   /// While it is paused, the catch-up does not end by itself.
   void set_catch_up_paused(bool is_paused) { is_catch_up_paused_ = is_paused; }
 
+  /// Call it before a recovery stores anything. Unless the origin votes, its store counts as restored from
+  /// then on, so that the origins do not catch up by themselves with a part of the plan.
+  void begin_recovery();
+  [[nodiscard]] bool is_recovery_durable() const {
+    return phase_ != Phase::kReadingLogs || !has_durable_fingerprint_;
+  }
+
+  /// Call it before a promise. If a router has a lost record of the name, the next one gets a later epoch.
+  void prepare_change(const std::string& name);
+
   /// Ends the catch-up with the records that the store has. `origin_count` applies if no count is known.
   void start_epoch(uint64_t epoch, size_t origin_count);
 
@@ -75,6 +85,10 @@ class Membership {
   void decide_catch_up(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
                        uint64_t unix_time);
 
+  /// Ends a catch-up without a read quorum of reliable stores, unless a router shows a lost change.
+  void decide_epoch_skip(TimePoint now, std::span<const OriginReport> reports, size_t origin_count,
+                         size_t intact_count, uint64_t unix_time, bool had_to_recover);
+
   /// Returns whether the store looks intact, but may lack changes that its position has acknowledged.
   [[nodiscard]] bool is_unproven(const OriginReport& report) const;
 
@@ -88,7 +102,7 @@ class Membership {
   [[nodiscard]] bool has_voted_record() const;
 
   /// Returns the name of a lost change that a new epoch would overrule, or nullopt.
-  std::optional<std::string> find_overruled_name();
+  std::optional<std::string> find_overruled_name(LostChanges::VoteRule vote_rule);
 
   /// While the origin votes, it outnumbers each lost change that a router serves instead of the name's
   /// record. Returns the next deadline.
@@ -121,6 +135,11 @@ class Membership {
   /// The store has caught up before, and is no copy. While it is not intact, it stores the hash of its
   /// fingerprint.
   bool is_original_store_ = false;
+
+  /// The store is intact, but had no record at the start. It counts only beside another intact store, because
+  /// empty replacements that have once run together say nothing about a backup that is restored beside them.
+  bool is_intact_without_records_ = false;
+  bool has_durable_fingerprint_ = false;  ///< Or its hash.
   bool needs_recovery_ = false;
   bool is_history_reported_ = false;
   bool is_catch_up_paused_ = false;
@@ -140,7 +159,8 @@ class Membership {
   std::string wait_reason_ = "it is asking the other origins";
   std::vector<NodeId> read_origin_ids_;  ///< The reachable origins when the last read started.
   TimePoint next_read_time_ = TimePoint::min();
-  uint64_t checked_lost_revision_ = 0;  ///< See LostChanges::get_revision().
+  uint64_t checked_lost_revision_ = 0;                   ///< See LostChanges::get_revision().
+  std::map<std::string, uint64_t> outnumbering_epochs_;  ///< Of the lost names without a record.
   TimePoint next_lost_check_time_ = TimePoint::min();
   TimePoint discovery_end_time_ = kNoDeadline;
 };

@@ -59,6 +59,7 @@ void RecoveryService::store_records(FaceId face_id, const RecoveredRecords& requ
     send_store_result(*faces_, face_id, store_id_, result);
     return;
   }
+  membership_->begin_recovery();
   for (const RecoveredRecord& recovered : request.records)
     store_record_(std::make_shared<const NameRecord>(recovered.record));
   writer_->run_after_writes([this, face_id, records = request.records] {
@@ -67,7 +68,7 @@ void RecoveryService::store_records(FaceId face_id, const RecoveredRecords& requ
     };
     send_store_result(
         *faces_, face_id, store_id_,
-        std::ranges::all_of(records, is_durable)
+        membership_->is_recovery_durable() && std::ranges::all_of(records, is_durable)
             ? Result<>{}
             : make_error(ErrorCode::kIo, "cannot store a record: {}", writer_->get_last_error_message()));
   });
@@ -135,6 +136,7 @@ TimePoint RecoveryService::send_progress(TimePoint now) {
 }
 
 bool RecoveryService::send_page(FaceId face_id, const std::string& after_name, uint64_t unix_time) {
+  if (after_name.empty()) collect_reported_targets();
   std::set<std::string> names;
   for (const std::string* name = catalog_->find_next_name("/", after_name);
        name != nullptr && names.size() <= kMaxPageNameCount; name = catalog_->find_next_name("/", *name))
@@ -184,10 +186,38 @@ void RecoveryService::add_row(RecordSource source, const NameRecord& record, std
   RecoveryRow& row = rows.emplace_back(RecoveryRow{source, record, is_trusted(record)});
   const Manifest* manifest = record.get_manifest();
   if (manifest == nullptr || source == RecordSource::kVote) return;
-  if (row.is_trusted && !has_completed_upload(*manifest) && inventory_->has_files(manifest->content_id))
-    copies_.add_manifest(std::make_shared<const Manifest>(*manifest));
-  row.has_content = has_data(*manifest) && (source == RecordSource::kStore || !manifest->is_embargoed() ||
-                                            escrow_->find_key(*manifest));
+  const bool is_complete = has_completed_upload(*manifest);
+  bool has_data = is_complete;
+  if (row.is_trusted && inventory_->has_files(manifest->content_id) &&
+      (!is_complete || must_verify(*manifest))) {
+    const GenerationSet* damage = copies_.find_damage(*manifest);
+    has_data = damage != nullptr && damage->is_empty();
+    if (damage != nullptr && !has_data && is_complete && source == RecordSource::kStore)
+      row.damaged_generations = *damage;
+  }
+  row.has_content = has_data && (source == RecordSource::kStore || !manifest->is_embargoed() ||
+                                 escrow_->find_key(*manifest));
+}
+
+// The verification of a whole store can take hours, so the recovery waits only for the contents to which it
+// would move a channel.
+bool RecoveryService::must_verify(const Manifest& manifest) const {
+  const std::string version_name = manifest.is_alias()
+                                       ? parse_alias_owner(manifest.name).value_or(ContentReference{}).name
+                                       : manifest.name;
+  return !membership_->is_store_intact() &&
+         (reported_target_names_.contains(version_name) ||
+          inventory_->get_damaged_contents().contains(manifest.content_id));
+}
+
+void RecoveryService::collect_reported_targets() {
+  reported_target_names_.clear();
+  for (const RecordPointer& record : reports_->list_records()) {
+    const ChannelPointer* pointer = record->get_channel_pointer();
+    if (pointer != nullptr && is_trusted(*record) &&
+        !catalog_->get_records(pointer->name).covers_record(*record))
+      reported_target_names_.insert(pointer->target.name);
+  }
 }
 
 bool RecoveryService::is_trusted(const NameRecord& record) const {
@@ -201,11 +231,6 @@ bool RecoveryService::has_completed_upload(const Manifest& manifest) const {
   if (entry) return entry->is_complete || entry->was_complete;
   return inventory_->has_entry(manifest.content_id) &&
          inventory_->has_generations(manifest, &Inventory::Entry::is_complete);
-}
-
-bool RecoveryService::has_data(const Manifest& manifest) const {
-  return has_completed_upload(manifest) ||
-         (copies_.is_verified(manifest) && inventory_->has_files(manifest.content_id));
 }
 
 }  // namespace rankcast

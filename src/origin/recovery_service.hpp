@@ -49,7 +49,10 @@ class RecoveryService {
   TimePoint send_progress(TimePoint now);
   [[nodiscard]] bool is_trusted(const NameRecord& record) const;
   [[nodiscard]] bool has_completed_upload(const Manifest& manifest) const;
-  [[nodiscard]] bool has_data(const Manifest& manifest) const;
+
+  /// Returns whether the recovery must not rely on the mark that the copy of `manifest` is complete.
+  [[nodiscard]] bool must_verify(const Manifest& manifest) const;
+  void collect_reported_targets();
   [[nodiscard]] Result<> check_last_command(FaceId face_id) const;
   [[nodiscard]] Result<> check_records(FaceId face_id, const RecoveredRecords& request) const;
   [[nodiscard]] Result<> check_epoch_start(FaceId face_id, const EpochStart& request) const;
@@ -71,6 +74,7 @@ class RecoveryService {
   std::map<FaceId, uint64_t> pending_epochs_;
   std::set<FaceId> command_face_ids_;      ///< The origin does not catch up by itself while there is one.
   std::optional<NodeId> last_command_id_;  ///< Of the command that has started last.
+  std::set<std::string> reported_target_names_;  ///< Of the channel changes that the store lacks.
   TimePoint next_progress_time_ = TimePoint::min();
 };
 

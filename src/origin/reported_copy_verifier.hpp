@@ -1,5 +1,5 @@
-// Verifies content files that no record of the store marks as complete. The backup of a running origin can
-// have such files from any moment of their upload.
+// Finds the damaged generations of the contents on which a recovery depends. The backup of a running origin
+// can have a content's files from any moment of their upload.
 #pragma once
 
 #include <deque>
@@ -12,32 +12,29 @@ class ReportedCopyVerifier {
  public:
   ReportedCopyVerifier(const Store& store, Executor& executor) : store_(&store), executor_(&executor) {}
 
-  /// Verifies each name and content once.
-  void add_manifest(const std::shared_ptr<const Manifest>& manifest) {
-    if (added_references_.insert(get_reference(*manifest)).second) pending_manifests_.push_back(manifest);
-  }
+  /// Returns the first kMaxDamagedRangeCount ranges of damaged generations. The first call for a name and
+  /// content starts the verification, and the result is nullptr until that has ended.
+  const GenerationSet* find_damage(const Manifest& manifest);
 
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] bool is_idle() const { return pending_manifests_.empty(); }
 
-  /// Rises with each verified generation.
-  [[nodiscard]] uint64_t get_step_count() const {
-    return step_count_ + (verifier_ ? verifier_->get_next_index() : 0);
-  }
-  [[nodiscard]] bool is_verified(const Manifest& manifest) const {
-    return verified_references_.contains(get_reference(manifest));
-  }
+  /// Rises with each batch of generations.
+  [[nodiscard]] uint64_t get_step_count() const { return step_count_; }
 
  private:
   const Store* store_;
   Executor* executor_;
   std::deque<std::shared_ptr<const Manifest>> pending_manifests_;
-  std::unique_ptr<CopyVerifier> verifier_;  ///< Of the first pending manifest.
-  std::set<ContentReference> added_references_;
-  std::set<ContentReference> verified_references_;
-  uint64_t step_count_ = 0;  ///< Of the finished manifests.
+  std::map<ContentReference, std::optional<GenerationSet>> results_;
+
+  /// These three concern the first pending manifest.
+  std::unique_ptr<CopyVerifier> verifier_;
+  GenerationSet damaged_generations_;
+  GenerationIndex next_index_ = 0;
+  uint64_t step_count_ = 0;
 };
 
 }  // namespace rankcast

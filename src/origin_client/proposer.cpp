@@ -57,7 +57,7 @@ bool may_follow_manifest(const RecordSet& records, const NameRecord& proposal) {
 /// Returns whether `proposal`, whose slot is closed, can have been committed before `records`.
 bool may_follow_proposal(const RecordSet& records, const NameRecord& proposal) {
   const uint64_t sequence_number = records.get_sequence_number();
-  if (std::is_eq(compare_slots(sequence_number, proposal.sequence_number))) return false;
+  if (std::is_lteq(compare_slots(sequence_number, proposal.sequence_number))) return false;
   if (proposal.get_manifest() != nullptr) return may_follow_manifest(records, proposal);
   // A publication after a tombstone starts an epoch.
   return !std::holds_alternative<Tombstone>(proposal.change) || !records.is_published() ||

@@ -64,8 +64,13 @@ void RecoveryEvidence::add_row(const RecoveryRow& row) {
     name.trusted_signatures.insert(row.record.signature);
     highest_epoch_ = std::max(highest_epoch_, get_epoch(row.record.sequence_number));
   }
-  if (row.has_content && row.record.get_manifest() != nullptr)
-    name.held_content_ids.insert(row.record.get_manifest()->content_id);
+  const Manifest* manifest = row.record.get_manifest();
+  if (manifest != nullptr && row.has_content) name.held_content_ids.insert(manifest->content_id);
+  if (manifest != nullptr && row.damaged_generations) {
+    GenerationSet& generations =
+        name.damaged_generations.try_emplace(manifest->content_id, *row.damaged_generations).first->second;
+    generations = generations.intersect_set(*row.damaged_generations);
+  }
 }
 
 bool RecoveryEvidence::has_stored_record() const {

@@ -16,6 +16,14 @@ struct NameEvidence {
   std::vector<RecordPointer> channel_history;
   std::set<Signature> trusted_signatures;  ///< Of the records that an origin trusts.
   std::set<ContentId> held_content_ids;
+  std::map<ContentId, GenerationSet> damaged_generations;  ///< Those that every damaged copy lacks.
+
+  /// Returns whether an origin has the content whole, or the origins can repair it from each other.
+  [[nodiscard]] bool has_content(const ContentId& content_id) const {
+    const auto damaged = damaged_generations.find(content_id);
+    return held_content_ids.contains(content_id) ||
+           (damaged != damaged_generations.end() && damaged->second.is_empty());
+  }
 
   [[nodiscard]] bool is_trusted(const NameRecord& record) const {
     return trusted_signatures.contains(record.signature);

@@ -138,6 +138,7 @@ Result<> RecoveryNode::prepare_requests() {
         record.get_name(), format_hex(record.get_ordering_key().bytes));
   }
   options_.handle_plan(*plan_);
+  requests_.emplace_back(RecoveredRecords{});  // Marks the stores, before any of them changes.
   for (const NameRecord& record : plan_->switches) requests_.emplace_back(ScheduledSwitch{record});
   queue_records(plan_->channel_records);
   queue_records(plan_->other_records);

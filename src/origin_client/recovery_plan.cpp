@@ -11,15 +11,6 @@ std::optional<uint64_t> find_release_time(const NameRecord& record) {
   return manifest != nullptr && manifest->is_embargoed() ? manifest->get_scheduled_time() : std::nullopt;
 }
 
-/// Returns whether two records of a name have the same publication, channel change or unpublish. Epochs
-/// cannot tell, because a recovery raises them too.
-bool is_same_change(const NameRecord& left, const NameRecord& right) {
-  const ChannelPointer* pointer = left.get_channel_pointer();
-  return left.change.index() == right.change.index() && left.get_reference() == right.get_reference() &&
-         get_change_timestamp(left) == get_change_timestamp(right) &&
-         (pointer == nullptr || pointer->target == right.get_channel_pointer()->target);
-}
-
 enum class TargetState : uint8_t { kPublished, kWithdrawn, kLost };
 
 struct NameState {
@@ -30,7 +21,8 @@ struct NameState {
   bool has_loss_marker = false;
   bool is_signed = false;  ///< False if the latest record is migrated or not trusted, or if nothing is known.
   bool is_content_lost = false;
-  uint64_t new_number = 0;
+  uint64_t new_number = 0;          ///< Of the latest record, if it returns.
+  uint64_t replacement_number = 0;  ///< Of any other new record.
 
   [[nodiscard]] RecordPointer find_latest_record() const {
     return records.empty() ? nullptr : records.front();
@@ -76,16 +68,22 @@ class RecoveryPlanner {
     const RecordPointer record = state.find_any_record();
     if (!record) return state;
     state.is_signed = !is_migrated(*record) && evidence.is_trusted(*record);
-    // The slot shows each router that the recovery has seen its report.
+    state.new_number = record->sequence_number;
+    if (!state.is_signed) return state;
+    // The new record includes every other one, which shows each router that the recovery has seen its report.
+    NameRecord repeat = *record;
+    repeat.sequence_number = (plan_.epoch * kSlotsPerEpoch) + get_slot(record->sequence_number);
+    bool includes_all = true;
     uint64_t last_number = record->sequence_number;
     for (const auto& records : {state.records, evidence.reported_records}) {
       for (const RecordPointer& other : records) {
+        includes_all &= includes_change(repeat, *other);
         if (std::is_gt(compare_slots(other->sequence_number, last_number)))
           last_number = other->sequence_number;
       }
     }
-    state.new_number = state.is_signed ? (plan_.epoch * kSlotsPerEpoch) + get_slot(last_number + 1)
-                                       : record->sequence_number;
+    state.replacement_number = (plan_.epoch * kSlotsPerEpoch) + get_slot(last_number + 1);
+    state.new_number = includes_all ? repeat.sequence_number : state.replacement_number;
     return state;
   }
 
@@ -95,7 +93,7 @@ class RecoveryPlanner {
     for (auto& [name, state] : names_) {
       const Manifest* manifest = state.is_signed ? state.find_manifest() : nullptr;
       if (manifest == nullptr) continue;
-      state.is_content_lost = !state.evidence->held_content_ids.contains(manifest->content_id);
+      state.is_content_lost = !state.evidence->has_content(manifest->content_id);
       if (const Result<ContentReference> owner = parse_alias_owner(name)) parts.emplace_back(&state, *owner);
     }
     for (const auto& [part, owner] : parts) {
@@ -115,8 +113,9 @@ class RecoveryPlanner {
       const Manifest& manifest = *part->find_manifest();
       const bool is_stored = part->evidence->stored_records.find_manifest(get_reference(manifest)) != nullptr;
       // A publish commits the aliases first, and its repeat completes it.
-      part->is_content_lost |= (version != nullptr ? version->is_content_lost : !is_stored) ||
-                               (!manifest.is_alias() && embargoed_timestamps.contains(manifest.timestamp));
+      part->is_content_lost |=
+          (version != nullptr ? version->is_content_lost : !is_stored || part->has_loss_marker) ||
+          (!manifest.is_alias() && embargoed_timestamps.contains(manifest.timestamp));
     }
   }
 
@@ -157,7 +156,7 @@ class RecoveryPlanner {
 
   /// Returns the last record of the channel that has not lost its target, if that target is published.
   [[nodiscard]] RecordPointer find_earlier_pointer(const NameState& state) const {
-    std::vector<RecordPointer> records = state.records;
+    std::vector<RecordPointer> records = state.evidence->list_candidates();
     std::ranges::copy_if(
         state.evidence->channel_history, std::back_inserter(records),
         [&](const RecordPointer& record) { return supersedes(*state.records.back(), *record); });
@@ -206,14 +205,14 @@ class RecoveryPlanner {
                                           ? find_earlier_pointer(state)
                                           : nullptr) {
       NameRecord record = *earlier;
-      std::get<ChannelPointer>(record.change).timestamp = unix_time_;
-      return sign_record(record, state.new_number);
+      std::get<ChannelPointer>(record.change).timestamp = get_loss_marker_timestamp(*lost);
+      return sign_record(record, state.replacement_number);
     }
     ContentReference reference{lost->get_name()};
     if (state.records.empty()) reference.content_id = kNoContentId;
     return find_private_key(*lost).map([&](const PrivateKey& private_key) {
-      return sign_name_record(state.new_number,
-                              make_tombstone(reference, get_change_timestamp(*lost), private_key),
+      return sign_name_record(state.replacement_number,
+                              make_tombstone(reference, get_loss_marker_timestamp(*lost), private_key),
                               RecordStage::kCommitted, private_key);
     });
   }
@@ -254,14 +253,15 @@ class RecoveryPlanner {
                                     ? sign_replacement(state)
                                     : sign_latest_record(state, has_untrusted_report || has_open_vote);
     RANKCAST_RETURN_IF_ERROR(record);
+    const uint64_t switch_number = record->sequence_number + 1;
     auto& records = record->get_channel_pointer() != nullptr ? plan_.channel_records : plan_.other_records;
     records.push_back({std::move(*record), evidence.stored_records.get_sequence_number()});
-    return plan_switch(state, has_untrusted_report);
+    return plan_switch(state, switch_number, has_untrusted_report);
   }
 
   /// Any later change of the channel cancels the switch, whether that change is imported, lost or not
   /// trusted.
-  Result<> plan_switch(const NameState& state, bool has_untrusted_report) {
+  Result<> plan_switch(const NameState& state, uint64_t sequence_number, bool has_untrusted_report) {
     const NameEvidence& evidence = *state.evidence;
     const RecordPointer scheduled = evidence.switch_records.find_current_record();
     if (!scheduled || evidence.stored_records.covers_record(*scheduled)) return {};
@@ -275,7 +275,7 @@ class RecoveryPlanner {
       plan_.cancelled_switches.push_back(scheduled);
       return {};
     }
-    Result<NameRecord> signed_switch = sign_record(*scheduled, state.new_number + 1);
+    Result<NameRecord> signed_switch = sign_record(*scheduled, sequence_number);
     RANKCAST_RETURN_IF_ERROR(signed_switch);
     plan_.switches.push_back(std::move(*signed_switch));
     return {};

@@ -41,10 +41,14 @@ void write_body(ByteWriter& writer, const RecoveryRow& row) {
   write_name_record(writer, row.record);
   write_flag(writer, row.is_trusted);
   write_flag(writer, row.has_content);
+  write_optional(writer, row.damaged_generations, write_generation_set);
 }
 void read_body(ByteReader& reader, RecoveryRow& row) {
   row = {reader.read_enum(RecordSource::kVote), read_name_record(reader), read_flag(reader),
          read_flag(reader)};
+  row.damaged_generations = read_optional(reader, [](ByteReader& input) {
+    return read_generation_set(input, std::numeric_limits<GenerationIndex>::max());
+  });
   if (row.source == RecordSource::kSwitch && row.record.get_channel_pointer() == nullptr)
     reader.set_invalid();
 }

@@ -20,6 +20,9 @@ struct RecoveryQuery {
   bool operator==(const RecoveryQuery&) const = default;
 };
 
+/// Bounds RecoveryRow::damaged_generations.
+inline constexpr size_t kMaxDamagedRangeCount = 64;
+
 enum class RecordSource : uint8_t {
   kStore,
   kSwitch,
@@ -33,6 +36,9 @@ struct RecoveryRow {
   NameRecord record;
   bool is_trusted = false;   ///< The origin trusts the keys of the record and of its change.
   bool has_content = false;  ///< The origin has the files of the manifest, and any release key.
+
+  /// Set if the origin has a copy that was complete, but lacks these generations, and perhaps further ones.
+  std::optional<GenerationSet> damaged_generations;
   bool operator==(const RecoveryRow&) const = default;
 };
 

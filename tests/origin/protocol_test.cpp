@@ -105,7 +105,7 @@ TEST(PublishProtocolTest, EveryMessageRoundTripsAndEveryTruncationIsRefused) {
       HistoryRequest{"/a/stable"},
       HistoryEntry{{1, manifest}},
       RecoveryQuery{"/a", true},
-      RecoveryRow{RecordSource::kRouter, {1, manifest}, true, true},
+      RecoveryRow{RecordSource::kRouter, {1, manifest}, true, true, GenerationSet{{1, 3}}},
       RecoveryPage{"/b", true, 3, 4, 5, {"edge"}},
       RecoveredRecords{{{{2, manifest}, 1}}},
       EpochStart{6, 3, {{7}}, {8}}};

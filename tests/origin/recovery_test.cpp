@@ -342,6 +342,35 @@ TEST_F(RecoveryTest, BetterBackupReturnsTheNamesThatARecoveryHasListedAsLost) {
   EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel));
 }
 
+TEST_F(RecoveryTest, ChannelMovesToAStoredVersionOnlyIfItsCopiesHaveEveryGeneration) {
+  const Bytes next_content = make_content(4 * kGenerationBytes);
+  const Manifest next = cluster.publish_content(next_content, all_origins, kNextName).value();
+  back_up_stores();
+  set_channel(kNextName);
+  for (const bool has_common_hole : {true, false}) {
+    for (const size_t index : all_origins) {
+      Bytes damaged_content = next_content;
+      damaged_content.at(index * kGenerationBytes) ^= 1;
+      if (has_common_hole) damaged_content.back() ^= 1;
+      ASSERT_THAT(
+          backups.at(index).write_file(get_payload_path(kStoreDirectory, next.content_id), damaged_content),
+          is_success());
+    }
+    restore_stores();
+    EXPECT_EQ(recover_history().lost_records.size(), has_common_hole ? 2 : 0);
+    network.run_for(100s);
+    EXPECT_TRUE(
+        cluster.serves_content(all_origins, has_common_hole ? content : next_content, kStableChannel));
+  }
+}
+
+TEST_F(RecoveryTest, NewNetworkOutnumbersWhatARouterKnowsOfANameWithItsFirstChange) {
+  const uint64_t lost_version = set_channel(kTestName);
+  empty_stores();
+  ASSERT_THAT(cluster.publish_content(content, all_origins, kNextName), is_success());
+  EXPECT_GT(set_channel(kNextName), lost_version);
+}
+
 TEST_F(RecoveryTest, ChangeOfAnUntrustedKeyIsUndoneOnlyWithTheOption) {
   trust_keys({kTestPrivateKey, kSecondKey});
   back_up_stores();

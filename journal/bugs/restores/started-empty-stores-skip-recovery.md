@@ -6,4 +6,4 @@ Found by an independent model tester. Test: the case `started_empty_stores_skip_
 
 **Cause.** A store became intact by catching up, even with nothing.
 
-**Fix.** A store without a record or vote starts as `empty`, unless it has been through a new epoch. Without that exception, seed 22 of `HoldsAcrossRestoresOfAllOrigins` needed a second recovery after a restart.
+**Fix.** A store without a record or vote starts as `empty`, and counts only beside an intact one, unless it has been through a new epoch. Without that exception, seed 22 of `HoldsAcrossRestoresOfAllOrigins` needed a second recovery after a restart.
