@@ -45,7 +45,7 @@ A fetch without a router never learned of its token's expiry. It now renews the 
 
 ## Cost
 
-The migration copies all restricted contents again, and their names are unavailable on the mirror until then. A console makes one more request for each content.
+The migration copies all restricted contents again, and [keeps each old copy until then](bugs/mirrors/migration-deletes-restricted-content.md). A console makes one more request for each content.
 
 Real processes with 200 restricted files of 1 kB, at a depth of two components, on 4 busy cores. CPU time of `mirror`, in 3 alternating runs:
 

@@ -10,6 +10,10 @@ namespace {
 constexpr uint8_t kMirrorRecordVersion = 1;
 constexpr uint64_t kMaxWaitMilliseconds = kMaxMirrorDuration / 1ms;
 
+/// Precedes a record for the tokens of release 0.5.0, whose consoles then reject it as an unknown version.
+/// They would request the plain content ID for a record without `content_secret`.
+constexpr uint8_t kKeyFileFormatMarker = 2;
+
 void write_signed_fields(ByteWriter& writer, const MirrorRecord& record) {
   writer.write_integer(kMirrorRecordVersion);
   writer.write_integer(record.expiry_time);
@@ -65,8 +69,10 @@ std::optional<Bytes> decrypt_for_day(const NameKeys& keys, ByteSpan bytes) {
 /// The same for a whole file. Its outer frame keeps a mirror from making a token look expired.
 std::optional<Bytes> decrypt_record(const std::optional<NameKeys>& keys, ByteSpan bytes) {
   if (!keys) return Bytes(bytes.begin(), bytes.end());
-  const Bytes plaintext = decrypt_frame(keys->permanent_key, bytes).value_or(Bytes());
-  return keys->find_day_key ? decrypt_for_day(*keys, plaintext) : plaintext;
+  Bytes plaintext = decrypt_frame(keys->permanent_key, bytes).value_or(Bytes());
+  if (keys->find_day_key) return decrypt_for_day(*keys, plaintext);
+  if (!plaintext.empty() && plaintext.front() == kKeyFileFormatMarker) plaintext.erase(plaintext.begin());
+  return plaintext;
 }
 
 }  // namespace
@@ -108,8 +114,11 @@ Bytes MirrorRecordFile::seal_record(const MirrorRecord& record, const Identity& 
   if (!name_keys) return bytes;
   // One more day covers a login service whose clock is ahead.
   const DayIndex last_day = get_day_index(record.expiry_time + (kMaxTokenLifetime / 1us)) + 1;
-  if (name_keys->find_day_key)
+  if (name_keys->find_day_key) {
     bytes = encrypt_for_days(*name_keys, bytes, get_day_index(timestamp), last_day);
+  } else {
+    bytes.insert(bytes.begin(), kKeyFileFormatMarker);
+  }
   return encrypt_frame(name_keys->permanent_key, bytes);
 }
 

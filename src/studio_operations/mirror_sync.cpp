@@ -130,7 +130,13 @@ class MirrorSync {
   void plan_contents() {
     contents_.clear();
     keys_ = {};
+    legacy_directories_.clear();
+    legacy_reference_counts_.clear();
     for (const MirroredVersion& version : plan_.versions) {
+      for (const std::string& directory : list_legacy_directories(version)) {
+        legacy_directories_[version.reference.name].push_back(directory);
+        ++legacy_reference_counts_[directory];
+      }
       for (const Manifest& manifest : version.contents) {
         contents_.try_emplace(MirrorContentFiles(manifest, version.content_secret).get_directory(),
                               *file_system_, options_->directory, manifest, version.content_secret);
@@ -142,6 +148,35 @@ class MirrorSync {
       }
     }
     result_.content_count = contents_.size();
+  }
+
+  /// Returns the content directories that a valid record of release 0.5.0 uses for a restricted `version`.
+  [[nodiscard]] std::vector<std::string> list_legacy_directories(const MirroredVersion& version) const {
+    if (version.issuer_key == nullptr || version.names.empty()) return {};
+    const MirrorRecordFile& file = version.names.front().files.back();
+    const Result<MirrorRecord> stored = file.open_record(
+        read_whole_file(*file_system_, options_->directory / file.get_path()).value_or(Bytes()),
+        *options_->trust_store, plan_.listing_time);
+    if (!stored || !stored->content_secret) return {};
+    std::vector<std::string> directories;
+    directories.reserve(version.contents.size());
+    for (const Manifest& manifest : version.contents)
+      directories.push_back(MirrorContentFiles(manifest, stored->content_secret).get_directory());
+    return directories;
+  }
+
+  /// Call it after the records of `version` are written. Versions can share a directory.
+  void remove_legacy_directories(const MirroredVersion& version) {
+    const auto entry = legacy_directories_.find(version.reference.name);
+    if (entry == legacy_directories_.end() || !list_legacy_directories(version).empty()) return;
+    for (const std::string& directory : entry->second) {
+      const std::filesystem::path path = options_->directory / directory;
+      const std::optional<FileStatus> status = file_system_->get_link_status(path).value_or(std::nullopt);
+      if (--legacy_reference_counts_[directory] > 0 || !status) continue;
+      if (status->is_directory) remove_other_entries(*file_system_, path, {}, handle_removal_error_);
+      if (check_result(file_system_->remove_file(path))) ++result_.removed_content_count;
+    }
+    legacy_directories_.erase(entry);
   }
 
   void remove_withdrawn_files() {
@@ -156,6 +191,8 @@ class MirrorSync {
     for (const std::string& path : keys_.list_paths()) record_names.insert(get_file_name(path));
     std::set<std::string> content_names;
     for (const auto& [directory, content] : contents_) content_names.insert(get_file_name(directory));
+    for (const auto& [directory, count] : legacy_reference_counts_)
+      content_names.insert(get_file_name(directory));
     result_.removed_record_count += remove_other_entries(
         *file_system_, options_->directory / kMirrorRecordDirectory, record_names, handle_removal_error_);
     result_.removed_content_count += remove_other_entries(
@@ -258,7 +295,7 @@ class MirrorSync {
     // Frequent changes of other names would otherwise keep a slow copy from completing any object.
     if (!next_plan_) interrupted_copies_.erase(manifest.content_id);
     result_.copied_bytes += content.count_bytes(written_objects);
-    const Result<> export_result = content.finish_export(written_objects);
+    Result<> export_result = content.finish_export(written_objects);
     RANKCAST_RETURN_IF_ERROR(result);
     return export_result;
   }
@@ -327,6 +364,7 @@ class MirrorSync {
         continue;
       for (const MirrorRecordFile& file : name.files) check_result(write_record(file, name.record));
     }
+    remove_legacy_directories(version);
   }
 
   Result<> write_record(const MirrorRecordFile& file, const NameRecord& name_record) {
@@ -366,6 +404,8 @@ class MirrorSync {
   std::optional<MirrorPlan> next_plan_;            ///< Set once the origins have shown a change.
   std::map<std::string, ContentExport> contents_;  ///< By their directories.
   KeyExport keys_;
+  std::map<std::string, std::vector<std::string>> legacy_directories_;  ///< By the names of their versions.
+  std::map<std::string, size_t> legacy_reference_counts_;               ///< By those directories.
   std::map<std::string, uint64_t> expiry_times_;  ///< Of the current records, by their names.
   std::map<ContentId, CopyProgress> interrupted_copies_;
   uint64_t renewal_time_ = 0;
