@@ -19,7 +19,7 @@ Nothing ever offered more, so any capacity confirmed itself: 76 of 2,000 Mbit/s 
 | Each new console is served in addition for 1.3 s, and a growth of 7% then ends the attempt | Probes admit the next consoles in the order, which may all be behind the same full link | One console beside a full link of 40: from 51 to 11 s on real processes. It cost a draft 0.7 s on `one-port` |
 | A face without a declaration has no limit in its third and fourth second, and none later if it had two shares under equal sharing | The same for consoles of 0.4.0 | From 50 to 12 s on real processes |
 | An exempt console loses its exemption when it yields to the others | A TCP console that had been alone filled its link for another second, and then never waited | The others' worst `fair_stretch` from 1.71 to 1.35, in 6 seeds |
-| The bypass check compares the median goodput | With the mean, the gap after one finish hid the growth | It was missed in 2 of 6 seeds before |
+| The bypass check compares the median goodput | With the mean, the gap after one finish hid the growth | Missed in 2 of 8 seeds instead of 2 of 6, so the gain is not shown |
 | The CPU is the port only by the worker's CPU time. A worker that mostly waits for its core shares equally | It sends one burst per face and wake-up, so its rate is proportional to the number of served consoles | |
 
 ## What failed, and what was not built

@@ -35,3 +35,32 @@ Wrong guesses:
 - **That a served console below its modelled share is at its limit.** At a slowed or stalling port all are, and each lower count admitted more: `one-port` took 66 s instead of 60. A limit now needs other consoles that
   receive more at the same time, and a maximum needs a steady port with room.
 - **That a console may resume at the served share.** 16 consoles on one link then flooded it. The start rate is now bounded by the measured limit.
+
+## Results
+
+Seeds 1 to 60 guided the design. The second column precedes the median in the bypass check.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| The comparison: p99 and maximum of the ratio | 1.75, 4.70 (seeds 1 to 120) | 1.25, 1.59 (seeds 1 to 60) |
+| ... ratio of the means, and its worst seed | 0.92, 1.26 | 0.94, 1.02 |
+| `one-port`, 3 seeds: mean in s; worst `fair_stretch` | 57.3; 1.07 to 1.13 | 58.8; 1.08 to 1.20 |
+| Four ports, and consoles with two links, 3 seeds | 37.8; 1.15 to 1.25 | 41.1; 1.14 to 1.21 |
+| One hot region: mean in s | 27.9 (3 seeds) | 28.5 (1 seed) |
+| Half of the routers down: mean in s | 20.7 (3 seeds) | 23.9 (2 seeds), and 22.5 without checks. The rest was not traced |
+| The main job for 32 cores: `ordered_mean_ratio` | 1.093 | **1.204**, in one seed. It misses the goal of 1.15, and the cause was not traced |
+
+Of the other seeds, only 102, 108 and 114 were run. Their worst ratios were 2.3 to 4.7, and are now below 2. The variants with TCP and discovery have not been run.
+
+## Open
+
+An independent model tester found these on real processes, after the change. Each is a case in `tests/e2e/cases/ordering` that is expected to fail.
+
+| Case | Result | Likely cause |
+|---|---|---|
+| `policer-burst-at-full-port` | 70 s, against 44 with equal service and 81 in 0.5.0 | A check of 0.5 s measures a bucket of 600 kB, which each wait refills |
+| `shared-line-with-several-addresses` | 64 to 72 s, against 47 to 52, and 41 to 72 in 0.5.0 | Each console is checked alone, and shows the whole line |
+| `third-bypassing-console-waits` | 66 s, against 43, and 78 to 82 in 0.5.0 | The bypass check is not repeated, even if it could show nothing. One such console is also missed in 2 of 8 simulated seeds |
+| `checks-delay-short-crowd` | A mean of 18.0 s, against 15.2 in 0.5.0 and 23.0 with equal service. 14 fetch processes took 35.1 s instead of 28.5, and 42.5 with equal service | This is the cost of the change: the checks take the same time for any size |
+
+The same tester measured the cost of the later start. At 1.7 times the port, fetches of 0.8 MB take 5.0 to 5.5 s, as with equal service, instead of 4.3 to 4.6 s.
