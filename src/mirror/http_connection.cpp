@@ -17,6 +17,9 @@ using CurlInteger = long;
 
 constexpr Duration kMinConnectTimeout = 10s;
 
+/// The address that has failed a request can be the only reachable one.
+constexpr Duration kFailoverConnectTimeout = 2s;
+
 /// A response fails if it has fewer bytes in this time. A cold cache, or a proxy, can need longer for the
 /// first ones, so that timeout doubles whenever it has ended a new connection.
 constexpr uint64_t kMinBytesPerStallTimeout = 500;
@@ -67,6 +70,17 @@ Value get_transfer_info(CURL* handle, CURLINFO info) {
 std::string get_transfer_text(CURL* handle, CURLINFO info) {
   const char* text = get_transfer_info<const char*>(handle, info);
   return text != nullptr ? text : "";
+}
+
+/// Servers send spaces and UTF-8 in Location, which a URL cannot have.
+std::string encode_location(std::string_view location) {
+  const size_t path_index = std::min(location.find_first_of("/?", location.find("://") + 3), location.size());
+  std::string url(location.substr(0, path_index));
+  for (const char character : location.substr(path_index)) {
+    const auto byte = static_cast<uint8_t>(character);
+    url += byte <= ' ' || byte > '~' ? fmt::format("%{:02X}", byte) : std::string(1, character);
+  }
+  return url;
 }
 
 std::string describe_failure(CURL* handle, CURLcode code, std::string_view error_text,
@@ -236,15 +250,15 @@ Result<std::string> HttpConnection::request_url(const HttpRequest& request, cons
   setter.set_option(CURLOPT_HEADERDATA, &reader);
   setter.set_option(CURLOPT_WRITEDATA, &reader);
   RANKCAST_RETURN_IF_ERROR(setter.get_result());
-  Result<> result = run_transfer(reader, proxy, is_cancelled);
+  Result<> result = run_transfer(reader, peer, proxy, is_cancelled);
 
   const auto sent_bytes = get_transfer_info<CurlInteger>(handle, CURLINFO_REQUEST_SIZE);
   traffic_->sent_bytes += sent_bytes;
   const ResponseHeader& header = reader.get_header();
   server_time_ = header.date.value_or(0);
-  if (std::string location = get_transfer_text(handle, CURLINFO_REDIRECT_URL);
+  if (const std::string location = get_transfer_text(handle, CURLINFO_REDIRECT_URL);
       header.is_redirect() && !location.empty())
-    return location;
+    return encode_location(location);
   std::optional<IpAddress> address;
   if (const auto parsed = parse_ip_address(get_transfer_text(handle, CURLINFO_PRIMARY_IP));
       parsed && (sent_bytes > 0 || get_transfer_info<curl_off_t>(handle, CURLINFO_CONNECT_TIME_T) > 0))
@@ -261,17 +275,20 @@ Result<std::string> HttpConnection::request_url(const HttpRequest& request, cons
 }
 
 // curl_easy_perform() would notice a cancellation only once per second.
-Result<> HttpConnection::run_transfer(ResponseReader& reader, const std::optional<MirrorProxy>& proxy,
+Result<> HttpConnection::run_transfer(ResponseReader& reader, const UrlEndpoint& peer,
+                                      const std::optional<MirrorProxy>& proxy,
                                       const std::atomic<bool>& is_cancelled) {
   const CurlLibrary& curl = get_curl_library();
   CURLM* multi_handle = multi_handle_.get();
   CURL* handle = easy_handle_.get();
   int doubling_count = state_->timeout_doubling_count;
   const Duration timeout = apply_doublings(kResponseStallTimeout, doubling_count, kMaxTimeoutDoublings);
+  const Duration connect_timeout = state_->addresses.has_failed_address(peer.get_address())
+                                       ? kFailoverConnectTimeout
+                                       : std::max(timeout, kMinConnectTimeout);
   std::array<char, CURL_ERROR_SIZE> error_text{};
   OptionSetter setter(handle);
-  setter.set_option(CURLOPT_CONNECTTIMEOUT,
-                    static_cast<CurlInteger>(std::max(timeout, kMinConnectTimeout) / 1s));
+  setter.set_option(CURLOPT_CONNECTTIMEOUT, static_cast<CurlInteger>(connect_timeout / 1s));
   setter.set_option(CURLOPT_ERRORBUFFER, error_text.data());
   RANKCAST_RETURN_IF_ERROR(setter.get_result());
   ResponseStallDetector detector(timeout);

@@ -84,8 +84,8 @@ class HttpConnection {
 
   /// Returns the entry of CURLOPT_RESOLVE, or an empty string. It closes a connection to another address.
   Result<std::string> resolve_server(const UrlEndpoint& server, const std::atomic<bool>& is_cancelled);
-  Result<> run_transfer(ResponseReader& reader, const std::optional<MirrorProxy>& proxy,
-                        const std::atomic<bool>& is_cancelled);
+  Result<> run_transfer(ResponseReader& reader, const UrlEndpoint& peer,
+                        const std::optional<MirrorProxy>& proxy, const std::atomic<bool>& is_cancelled);
 
   const HttpOptions* options_;
   HttpTraffic* traffic_;

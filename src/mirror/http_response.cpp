@@ -13,6 +13,7 @@ constexpr int kHttpOk = 200;
 constexpr int kHttpPartialContent = 206;
 constexpr int kHttpForbidden = 403;  // An object store sends it for a missing file.
 constexpr int kHttpNotFound = 404;
+constexpr int kHttpGone = 410;
 constexpr int kHttpRangeNotSatisfiable = 416;
 
 constexpr std::chrono::seconds kMaxRetryAfter = 10min;
@@ -98,9 +99,10 @@ Result<> ResponseReader::check_status() const {
   const int status = header_.status;
   if (status == kHttpOk || status == kHttpPartialContent) return {};
   if (status == kHttpRangeNotSatisfiable) return make_truncation_error();
-  return make_error(
-      status == kHttpNotFound || status == kHttpForbidden ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
-      "HTTP status {}", status);
+  return make_error(status == kHttpNotFound || status == kHttpGone || status == kHttpForbidden
+                        ? ErrorCode::kNotFound
+                        : ErrorCode::kUnavailable,
+                    "HTTP status {}", status);
 }
 
 // A server may ignore the range, or extend it to its own blocks.

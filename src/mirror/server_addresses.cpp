@@ -1,6 +1,7 @@
 #include "mirror/server_addresses.hpp"
 
 #include <thread>
+#include <utility>
 
 #include "runtime/platform.hpp"
 
@@ -8,6 +9,9 @@ namespace rankcast {
 namespace {
 
 constexpr Duration kAddressLifetime = 60s;
+
+/// After the other addresses have accepted no connection, the failing one is the best for this time.
+constexpr Duration kFailoverPause = 20s;
 constexpr Duration kLookupPollInterval = 2ms;
 
 /// A redirector can name any number of servers.
@@ -45,6 +49,12 @@ Result<std::vector<IpAddress>> ServerAddresses::poll_addresses(const std::string
   return addresses;
 }
 
+bool ServerAddresses::has_failed_address(const std::string& server) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = servers_.find(server);
+  return entry != servers_.end() && !entry->second.failed_addresses.empty();
+}
+
 bool ServerAddresses::has_failed(const std::string& server, const IpAddress& address) {
   const std::scoped_lock lock(mutex_);
   const auto entry = servers_.find(server);
@@ -55,11 +65,13 @@ void ServerAddresses::record_failure(const std::string& server, const std::optio
   const std::scoped_lock lock(mutex_);
   const auto entry = servers_.find(server);
   if (entry == servers_.end()) return;
-  entry->second.lookup.update_addresses(get_current_time(), true);
-  if (address) {
-    entry->second.failed_addresses.insert(*address);
-  } else {
-    entry->second.failed_addresses.clear();
+  Server& state = entry->second;
+  const TimePoint now = get_current_time();
+  state.lookup.update_addresses(now, true);
+  if (address && now >= state.next_failover_time) {
+    state.failed_addresses.insert(*address);
+  } else if (!address && !std::exchange(state.failed_addresses, {}).empty()) {
+    state.next_failover_time = now + kFailoverPause;
   }
 }
 

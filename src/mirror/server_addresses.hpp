@@ -20,6 +20,9 @@ class ServerAddresses {
 
   /// `address` is that of the connection, or nullopt if no address has accepted one.
   void record_failure(const std::string& server, const std::optional<IpAddress>& address);
+
+  /// Returns whether list_addresses() omits any address.
+  bool has_failed_address(const std::string& server);
   bool has_failed(const std::string& server, const IpAddress& address);
 
  private:
@@ -27,6 +30,7 @@ class ServerAddresses {
     HostLookup lookup;
     TimePoint expiry_time;  ///< Of its addresses.
     std::set<IpAddress> failed_addresses;
+    TimePoint next_failover_time = TimePoint::min();
   };
 
   /// Returns no address during the first lookup.
