@@ -214,15 +214,17 @@ void MirrorSet::discard_records() {
 }
 
 void MirrorSet::look_up_name(const std::string& name, const LookupRepeater::AttemptHandler& handler) {
-  continue_lookup(find_usable_mirror(0), name, handler, nullptr);
+  continue_lookup(find_usable_mirror(0), name, handler, make_error(ErrorCode::kUnavailable, "no response"));
 }
 
 void MirrorSet::continue_lookup(size_t mirror_index, const std::string& name,
                                 const LookupRepeater::AttemptHandler& handler,
                                 const Result<RecordPointer>& result) {
   const auto handle_answer = [=, this](TimePoint now, const Result<MirrorAnswer>& answer) {
+    // The answer of any mirror without the record proves its absence.
+    const bool is_unknown = !result && !answer && answer.error().code == ErrorCode::kUnavailable;
     const Result<RecordPointer> next_result =
-        !answer && answer.error().code == ErrorCode::kUnavailable ? tl::unexpected(answer.error()) : result;
+        is_unknown ? tl::unexpected(answer.error()) : Result<RecordPointer>();
     if (answer && query_.trust_store->verify_record(answer->records.front(), RecordStage::kCommitted)) {
       handler(now, std::make_shared<const NameRecord>(answer->records.front()));
     } else if (const size_t next_index = find_usable_mirror(mirror_index + 1); next_index < mirrors_.size()) {
