@@ -30,6 +30,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The client's window on long, fast paths](client-window.md)
 - [A connection that outlives its fetch](connection-reuse.md)
 - [Client packets during an outage](outage-traffic.md)
+- [A capacity that the admission keeps true](idle-ports.md)
+- [A console waits only on the rate that it has shown](shown-rates.md)
+- [When an announcement is withdrawn](announcement-damping.md)
 
 ## Congestion control
 
@@ -50,6 +53,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Links whose rate varies quickly](varying-links.md)
 - [One share for a console over TCP](tcp-sharing.md)
 - [Limits at the sender](sender-limits.md)
+- [Congestion control of the message stream](message-congestion.md)
 
 ## Sessions and coding
 
@@ -126,6 +130,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Node identities](node-identities.md)
 - [Entitlements](entitlements.md)
 - [Revocation in routers](revocation.md)
+- [A router's report is durable state](durable-reports.md)
+- [A recovery gives each name one record](recovery-plan.md)
+- [The keys of restricted names on a mirror](restricted-mirror-keys.md)
 
 ## Installations and updates
 
@@ -138,6 +145,10 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Staging, resume and the end of a fetch](staging.md)
 - [One pipeline from the network to the disk](disk-pipeline.md)
 - [Warming routers with an update](update-prefetch.md)
+- [Staged versions stay where they are, and `commit` plans again](staged-versions.md)
+- [Shared paths and reconciled records](shared-paths.md)
+- [One search decides whether a later version is installed](later-versions.md)
+- [An error is not an absence](errors-and-absence.md)
 
 ## Libraries and operations
 
@@ -148,6 +159,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The admin endpoint](admin-endpoint.md)
 - [Rollout surveys](rollout-surveys.md)
 - [Accounting for bytes and failures](accounting.md)
+- [What a run of `mirror` may trust](mirror-runs.md)
 
 ## The testbed and measurements
 
