@@ -191,3 +191,24 @@ A second model that wrote none of the changes read each removed or changed line 
 | `test_generated_release_runs_with_zones` | After a timeout under TSan on a loaded machine, it moved to `simulate`. After this review, the optimized build runs it on real processes again | Unchanged in the optimized build. **Weaker under sanitizers**, which only simulate it |
 | `test_clients_of_a_lost_region_reach...` | After it took 30.5 s under TSan, sanitizer builds have no limit of 30 s, and a timeout of 240 s instead of 60 s. All builds also simulate the scenario, and limit the bootstrap router's bytes | Stricter in the optimized build. **Weaker in time under sanitizers**: that router needs 160 s for the permitted 16 MB |
 | `mirror_exports_delta_of_cancelled_version`, which is new | It skips if `mirror` exits 4 | The review found that a late kill would otherwise fail its setup. The expected result is the same |
+
+## Changes since `fe78e7ec`
+
+Independent model testers, who wrote none of the changes, compared each with its earlier form, mostly by reading. Tests whose calls only follow a new signature are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `expired_token_decrypts_later_version` | Its token is of the previous day, and it requires exit 8 | **Weaker.** The original still fails, and stays as the expected failure `token_expired_today_decrypts_later_version` |
+| `release_waits_for_scan_of_installation`, `RepairIgnoresTheCheckBeforeARelease` | They require the skipped reads only with `--trust-unchanged` | **Narrower by design**: the default broke P1 |
+| `restored_origins_block_staged_console` | It deletes the router's `.heads` file, because its setup relied on a lost report | The same checks, with a narrower trigger. It passes on both versions |
+| `killed_commit_loses_staged_overridden_file` | It kills at another rename, because the original one no longer happens | As strict: it fails on 0.5.0 |
+| `title_token_decrypts_other_title` | Rewritten for the mirror's new format | Stricter |
+| `ComponentModelTest` | Rewritten with more states | Broader. It first accepted any failed commit after an edit, and any displacement after a copied backup; both were tightened |
+| `ReferralTest.LossOfANeighbor...` | It follows the validator's ID | At first **weaker**, because it required the regression of mixed networks. It was rewritten with that fix |
+| `tests/promises/checker.py` | It permits `.rankcast-channels` after two publishes or unpublishes of a name | **Looser than the code needs**, which writes that directory only from a name's third record |
+| `ServiceOrderTest` | The fixture's consoles have shown their rates | The same assertions, but they skip the new checks |
+| `OrdersOnAHostThatStalls` | Unchanged | About 65% of its seeds pass, where 95% did |
+| `overtaken_past_release_reports_success`, `test_release_is_refused_while_a_base_is_under_embargo` | The past time is an hour ago | As strict |
+| `SimilarPathOfAnotherProductIsInspectedOnce`, `AppliesTheNoProxyListToMirrors`, the version nodes in `test_package.py` | An upper bound; a replacement for a deleted function; one more node | As strict |
+
+`MessageCongestionTest` is new, and the limit of its link `LongerRoute` was set after its first run.

@@ -1,7 +1,7 @@
 """`mirror` keeps and renews the names of a publisher key that all origins have removed.
 
 Promise: docs/deployment.md, Rotating keys, the names of a removed key are unavailable and unlisted, and their
-content is not served; MIRROR-X1, a mirror serves a withdrawn version for at most `--lifetime`.
+content is not served; a mirror serves a withdrawn version for at most `--lifetime`.
 Trigger: the origins remove a stolen key, and the timer runs `mirror` with its earlier `--trust` files.
 Expected: after the first record's lifetime, the mirror supplies nothing. CONTROL=1 also removes the key from
 `--trust`.

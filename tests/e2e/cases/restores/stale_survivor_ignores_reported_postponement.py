@@ -5,7 +5,7 @@ nothing.
 
 Promise: docs/guarantees.md: an embargo never ends early, not even after a missed postponement
 (docs/recovery-guide.md: "If that store had missed changes, mark all stores as restored, and recover").
-NAME-X3 documents the loss, but it leaks a build that a connected router shows to be under embargo.
+The manual documents the loss, but it leaks a build that a connected router shows to be under embargo.
 Trigger: one of three origins is down during a postponement and an unpublish. The other two are restored from
 their backups, and all three start after the old release time. The operator then marks the stores, and
 recovers.
