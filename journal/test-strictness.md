@@ -203,9 +203,11 @@ Independent model testers, who wrote none of the changes, compared each with its
 | `restored_origins_block_staged_console` | It deletes the router's `.heads` file, because its setup relied on a lost report | The same checks, with a narrower trigger. It passes on both versions |
 | `killed_commit_loses_staged_overridden_file` | It kills at another rename, because the original one no longer happens | As strict: it fails on 0.5.0 |
 | `title_token_decrypts_other_title` | Rewritten for the mirror's new format | Stricter |
-| `ComponentModelTest` | Rewritten with more states | Broader. It first accepted any failed commit after an edit, and any displacement after a copied backup; both were tightened |
+| `ComponentModelTest` | Rewritten with more states | Broader. It first accepted any failed commit after an edit, and any displacement after a copied backup; both were tightened. **Two gaps remain**: a copy of the output hides the loss of a player's file in its commit, and a path stays exempt after another component has repaired it |
 | `ReferralTest.LossOfANeighbor...` | It follows the validator's ID | At first **weaker**, because it required the regression of mixed networks. It was rewritten with that fix |
 | `tests/promises/checker.py` | It permits `.rankcast-channels` after two publishes or unpublishes of a name | **Looser than the code needs**, which writes that directory only from a name's third record |
+| `UninstallOfAMergedRecord...` | It hides the expansion's record during one fetch | The same assertions, but **narrower**: no merged record that can be identified |
+| `ConsolesOfAFullRegionUseTheBootstrapRoutersOnlyAfterAnOffer` | Routers with equal service now make offers, so it turns them off by an option | The same limits |
 | `ServiceOrderTest` | The fixture's consoles have shown their rates | The same assertions, but they skip the new checks |
 | `OrdersOnAHostThatStalls` | Unchanged | About 65% of its seeds pass, where 95% did |
 | `overtaken_past_release_reports_success`, `test_release_is_refused_while_a_base_is_under_embargo` | The past time is an hour ago | As strict |
