@@ -231,10 +231,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   TimePoint poll(TimePoint now) {
     if (trust_.detect_identity_change()) schedule_poll();
     if (now < deadline_) return deadline_;
-    if (discovery_end_time_ == kNoDeadline) {
-      discovery_end_time_ = now + kOriginDiscoveryTime;
-      directory_.start_discovery(now);
-    }
+    if (!std::exchange(has_started_discovery_, true)) directory_.start_discovery(now);
     if (now >= neighbor_deadline_) {
       neighbor_deadline_ = neighbors_.update_states(now);
       routes_.invalidate_routes();
@@ -336,7 +333,7 @@ class RoutingAgent::Implementation final : public FaceListener {
   NameDirectory directory_;
   DirectoryService directory_service_;
   std::unique_ptr<OriginLog> origin_log_;
-  TimePoint discovery_end_time_ = kNoDeadline;        ///< Set by the first poll().
+  bool has_started_discovery_ = false;
   std::pair<uint64_t, bool> reported_catalog_state_;  ///< The revision, and whether a log is loading.
   TimePoint deadline_ = TimePoint::min();
   TimePoint neighbor_deadline_ = kNoDeadline;
@@ -383,9 +380,7 @@ std::shared_ptr<const Manifest> RoutingAgent::find_manifest(const ContentId& con
 bool RoutingAgent::is_catalog_synchronized() const { return implementation_->is_catalog_current(); }
 
 bool RoutingAgent::has_exhausted_record_sources(TimePoint now) const {
-  const Implementation& agent = *implementation_;
-  return agent.record_exchange_.is_exhausted(now) ||
-         (now >= agent.discovery_end_time_ && agent.is_catalog_current() && !has_loaded_read_quorum());
+  return implementation_->record_exchange_.is_exhausted(now);
 }
 
 void RoutingAgent::add_stored_records(std::span<const NameRecord> records) {

@@ -78,8 +78,7 @@ class RoutingAgent {
   /// While it is true, a router erases every cached content for which find_manifest() returns nullptr.
   [[nodiscard]] bool is_catalog_synchronized() const;
 
-  /// Returns whether no origin is reachable, and the catalog has the records of all neighbors, or has the
-  /// logs of all reachable origins, which are fewer than a read quorum.
+  /// See RecordExchange::is_exhausted().
   [[nodiscard]] bool has_exhausted_record_sources(TimePoint now) const;
 
   /// Adds the records of an earlier run, whose signatures the caller has checked.

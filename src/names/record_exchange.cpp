@@ -1,5 +1,7 @@
 #include "names/record_exchange.hpp"
 
+#include "content/sequence_number.hpp"
+#include "names/catalog_replicator.hpp"
 #include "names/message_size.hpp"
 
 namespace rankcast {
@@ -10,6 +12,9 @@ constexpr Duration kMinOutageDuration = 500ms;
 
 /// Leaves most of the thread to forwarding while signatures are checked.
 constexpr Duration kPageInterval = 10ms;
+
+/// A summary hashes all records, and an origin that catches up changes them continuously.
+constexpr Duration kSummaryInterval = 1s;
 
 }  // namespace
 
@@ -29,7 +34,9 @@ void RecordExchange::handle_request(FaceId face_id, const RecordRequest& request
 
 void RecordExchange::handle_page(TimePoint now, FaceId face_id, const RecordPage& page) {
   if (!transfer_ || transfer_->face_id != face_id || transfer_->after_name != page.after_name) return;
-  for (const NameRecord& record : page.records) catalog_->add_unlogged_record(record);
+  for (const NameRecord& record : page.records) {
+    if (get_epoch(record.sequence_number) >= transfer_->min_epoch) catalog_->add_unlogged_record(record);
+  }
   if (page.records.empty() || page.records.back().get_name() <= transfer_->after_name) {
     exchanges_[face_id].copied = transfer_->summary;
     transfer_.reset();
@@ -45,7 +52,9 @@ void RecordExchange::remove_neighbor(FaceId face_id) {
 }
 
 TimePoint RecordExchange::poll(TimePoint now) {
-  if (routes_->has_reachable_origin()) {
+  const bool has_quorum = has_loaded_read_quorum(*catalog_, *routes_);
+  if (has_quorum) has_had_read_quorum_ = true;
+  if (has_quorum || (routes_->has_reachable_origin() && !is_catalog_synchronized(*catalog_, *routes_))) {
     outage_start_time_.reset();
     transfer_.reset();
     return kNoDeadline;
@@ -55,7 +64,8 @@ TimePoint RecordExchange::poll(TimePoint now) {
   if (!transfer_ || !is_responding_router(transfer_->face_id)) start_transfer(now);
   if (!transfer_) {
     send_summaries();
-    return is_exhausted(now) ? kNoDeadline : start_time + kOriginDiscoveryTime;
+    return std::min(is_exhausted(now) ? kNoDeadline : start_time + kOriginDiscoveryTime,
+                    summary_revision_ == catalog_->get_revision() ? kNoDeadline : next_summary_time_);
   }
   if (now >= transfer_->request_time) {
     transfer_->request_time = kNoDeadline;
@@ -73,8 +83,30 @@ bool RecordExchange::is_responding_router(FaceId face_id) const {
   return neighbor.role == Role::kRouter && neighbor.state != NeighborState::kSilent;
 }
 
-void RecordExchange::update_summary() {
+std::vector<NodeId> RecordExchange::list_current_origins() const {
+  std::vector<NodeId> origin_ids = routes_->list_remote_origins();
+  std::erase_if(origin_ids, [&](NodeId origin_id) {
+    const LogState* log = catalog_->find_log(origin_id);
+    return log == nullptr || !log->checkpoint.is_origin_current;
+  });
+  return origin_ids;
+}
+
+uint64_t RecordExchange::find_logged_epoch(std::span<const NodeId> origin_ids) const {
+  uint64_t epoch = 0;
+  for (const RecordPointer& record : catalog_->list_records()) {
+    if (get_epoch(record->sequence_number) > epoch &&
+        catalog_->has_logged_record(record->get_name(), origin_ids,
+                                    [&](const NameRecord& logged) { return logged == *record; }))
+      epoch = get_epoch(record->sequence_number);
+  }
+  return epoch;
+}
+
+void RecordExchange::update_summary(TimePoint now) {
+  if (now < next_summary_time_) return;
   if (std::exchange(summary_revision_, catalog_->get_revision()) == catalog_->get_revision()) return;
+  if (routes_->has_reachable_origin()) next_summary_time_ = now + kSummaryInterval;
   Bytes bytes;
   ByteWriter writer(bytes);
   for (const RecordPointer& record : catalog_->list_records()) write_name_record(writer, *record);
@@ -82,12 +114,18 @@ void RecordExchange::update_summary() {
 }
 
 void RecordExchange::start_transfer(TimePoint now) {
-  update_summary();
+  update_summary(now);
   transfer_.reset();
+  const std::vector<NodeId> origin_ids = list_current_origins();
+  // A neighbor can still have a record that the read quorum has made this router drop.
+  if (has_had_read_quorum_ && !origin_ids.empty()) return;
   for (auto& [face_id, exchange] : exchanges_) {
     if (exchange.received == summary_) exchange.copied = summary_;
     if (!transfer_ && exchange.received != exchange.copied && is_responding_router(face_id))
-      transfer_ = Transfer{.face_id = face_id, .summary = exchange.received, .request_time = now};
+      transfer_ = Transfer{.face_id = face_id,
+                           .summary = exchange.received,
+                           .request_time = now,
+                           .min_epoch = find_logged_epoch(origin_ids)};
   }
 }
 

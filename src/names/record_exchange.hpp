@@ -1,4 +1,4 @@
-// While no origin is reachable, routers copy each other's current records. A restarted router then still
+// Without a read quorum, routers copy each other's current records. A restarted router then still
 // resolves names, and a withdrawal that any router knows reaches all of them (journal/origin-outage.md).
 #pragma once
 
@@ -24,7 +24,8 @@ class RecordExchange {
   /// Returns the next deadline.
   TimePoint poll(TimePoint now);
 
-  /// Returns whether no origin is reachable, and the neighbors have had the time to supply their records.
+  /// Returns whether the logs of the reachable origins are loaded, but are no read quorum, and the neighbors
+  /// have had the time to supply their records.
   [[nodiscard]] bool is_exhausted(TimePoint now) const;
 
  private:
@@ -40,10 +41,13 @@ class RecordExchange {
     RecordSummary summary;
     std::string after_name;
     TimePoint request_time;  ///< kNoDeadline while a page is outstanding.
+    uint64_t min_epoch = 0;  ///< A recovery can have discarded the records of earlier epochs.
   };
 
   [[nodiscard]] bool is_responding_router(FaceId face_id) const;
-  void update_summary();
+  [[nodiscard]] std::vector<NodeId> list_current_origins() const;
+  [[nodiscard]] uint64_t find_logged_epoch(std::span<const NodeId> origin_ids) const;
+  void update_summary(TimePoint now);
   void start_transfer(TimePoint now);
   void send_summaries();
 
@@ -56,6 +60,8 @@ class RecordExchange {
   std::optional<TimePoint> outage_start_time_;
   RecordSummary summary_;
   uint64_t summary_revision_ = 0;
+  TimePoint next_summary_time_ = TimePoint::min();
+  bool has_had_read_quorum_ = false;
 };
 
 }  // namespace rankcast

@@ -1,6 +1,7 @@
-// Routers that reach no origin copy each other's records.
+// Routers that reach no read quorum copy each other's records.
 #include <gtest/gtest.h>
 
+#include "content/sequence_number.hpp"
 #include "testbed/routing_network/routing_network.hpp"
 
 namespace rankcast::testbed {
@@ -110,6 +111,106 @@ TEST_F(RecordExchangeTest, StoredNamesThatTheOriginsLackAreRevokedAndNeverSentTo
   EXPECT_EQ(get_agent(edge).get_catalog().get_name_count(), 1);
   EXPECT_EQ(get_node(edge).revoked_contents.size(), 1);
   EXPECT_EQ(*get_node(origin).last_record, *publication);
+}
+
+/// Of three origins, only `lone_origin` stays reachable. It misses what `other_origin` announces.
+struct MinorityRecordExchangeTest : testing::Test, RoutingNetwork {
+  MinorityRecordExchangeTest() {
+    for (const HostId origin : {lone_origin, other_origin}) announce_record(origin, publication);
+    run_for(1s);
+  }
+
+  void disconnect_other_origin() {
+    block_link(other_link);
+    run_for(20s);
+  }
+
+  /// The origin has `publication`, and has not caught up.
+  void restart_incomplete_origin(HostId origin) {
+    stop_node(origin);
+    RoutingNode& node = *restarted_origins.emplace_back(std::make_unique<RoutingNode>(
+        make_face_options(Role::kOrigin, get_node_name(origin)), make_trust_store()));
+    node.agent.start_origin({.store_id = make_store_id(compute_sha256(as_byte_span(get_node_name(origin)))),
+                             .origin_count = 3,
+                             .label = get_node_name(origin)});
+    node.agent.add_local_record(publication, HoldingState::kHeld);
+    start_node(origin, node);
+  }
+
+  void store_record(HostId host, const RecordPointer& record) {
+    get_agent(host).add_stored_records({record.get(), 1});
+  }
+
+  bool has_manifest(HostId host, const RecordPointer& record) {
+    return get_agent(host).find_manifest(record->get_manifest()->content_id) != nullptr;
+  }
+
+  RecordPointer publication = make_publication("/game/1.0", "content");
+  RecordPointer later_publication = make_publication("/game/1.1", "hotfix");
+  HostId lone_origin = add_origin(3);
+  HostId other_origin = add_origin(3);
+  HostId parent = add_router();
+  HostId edge = add_router();
+  LinkId lone_link = connect_nodes(parent, lone_origin);
+  LinkId other_link = connect_nodes(parent, other_origin);
+  LinkId edge_link = connect_nodes(edge, parent);
+  std::vector<std::unique_ptr<RoutingNode>> restarted_origins;
+};
+
+TEST_F(MinorityRecordExchangeTest, RestartedRouterCopiesARollbackThatTheOriginHasMissed) {
+  announce_record(other_origin, later_publication);
+  announce_record(other_origin, make_withdrawal("/game/1.0"));
+  run_for(1s);
+  disconnect_other_origin();
+  for (const bool is_origin_current : {true, false}) {
+    if (!is_origin_current) restart_incomplete_origin(lone_origin);
+    run_for(20s);
+    ASSERT_EQ(get_agent(parent).list_remote_origins().size(), 1);
+    ASSERT_EQ(get_agent(parent).is_catalog_synchronized(), is_origin_current);
+    restart_node(edge);
+    EXPECT_TRUE(run_until([&] { return get_agent(edge).has_exhausted_record_sources(get_time()); }, 5s));
+    EXPECT_FALSE(has_manifest(edge, publication));
+    EXPECT_TRUE(has_manifest(edge, later_publication));
+  }
+  run_for(5s);
+  const double message_count = get_node(edge).get_metric("rankcast_routing_sent_messages_total");
+  run_for(30s);
+  EXPECT_EQ(get_node(edge).get_metric("rankcast_routing_sent_messages_total"), message_count);
+  EXPECT_EQ(get_busy_loop_count(), 0);
+}
+
+TEST_F(MinorityRecordExchangeTest, RouterThatHasHadAReadQuorumCopiesNoLostRecord) {
+  disconnect_other_origin();
+  restart_node(edge);
+  store_record(edge, later_publication);
+  run_for(10s);
+  EXPECT_FALSE(has_manifest(parent, later_publication));
+}
+
+TEST_F(MinorityRecordExchangeTest, RestartedRouterCopiesNoRecordFromBeforeTheEpochOfACurrentOrigin) {
+  announce_record(lone_origin, make_publication("/game/recovered", "recovered", kSlotsPerEpoch + 1));
+  disconnect_other_origin();
+  store_record(parent, later_publication);
+  restart_node(edge);
+  run_for(10s);
+  EXPECT_TRUE(has_manifest(edge, publication));
+  EXPECT_FALSE(has_manifest(edge, later_publication));
+}
+
+TEST_F(MinorityRecordExchangeTest, ReadQuorumDropsACopiedRecordOfAnEarlierEpoch) {
+  for (const HostId origin : {lone_origin, other_origin}) restart_incomplete_origin(origin);
+  run_for(20s);
+  store_record(parent, make_withdrawal("/game/1.0"));
+  run_for(5s);
+  EXPECT_FALSE(has_manifest(edge, publication));
+  for (const auto& node : restarted_origins) {
+    node->agent.set_voter_status({.state = VoterState::kCurrent,
+                                  .is_discovering = false,
+                                  .origin_count = 3,
+                                  .max_round = kSlotsPerEpoch});
+  }
+  run_for(5s);
+  for (const HostId host : {parent, edge}) EXPECT_TRUE(has_manifest(host, publication));
 }
 
 }  // namespace
