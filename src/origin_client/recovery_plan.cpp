@@ -149,19 +149,29 @@ class RecoveryPlanner {
     return target.is_content_lost ? TargetState::kLost : TargetState::kPublished;
   }
 
-  [[nodiscard]] bool has_lost_target(const NameRecord& record) const {
+  /// A pointer that an earlier recovery has replaced by a loss marker stays lost until its target returns. A
+  /// later change of that target withdraws no channel, because the channel did not point to it then.
+  [[nodiscard]] bool has_lost_target(const NameState& state, const NameRecord& record) const {
     const ChannelPointer* pointer = record.get_channel_pointer();
-    return pointer != nullptr && get_target_state(*pointer) == TargetState::kLost;
+    if (pointer == nullptr) return false;
+    const TargetState target_state = get_target_state(*pointer);
+    if (target_state != TargetState::kWithdrawn) return target_state == TargetState::kLost;
+    return std::ranges::any_of(state.evidence->list_candidates(),
+                               [&](const RecordPointer& other) { return is_loss_marker(*other, record); });
   }
 
   /// Returns the last record of the channel that has not lost its target, if that target is published.
   [[nodiscard]] RecordPointer find_earlier_pointer(const NameState& state) const {
     std::vector<RecordPointer> records = state.evidence->list_candidates();
+    // Such a tombstone shows only that an earlier recovery has found no target in its backup.
+    std::erase_if(records, [&](const RecordPointer& record) {
+      return record->get_channel_pointer() == nullptr && is_loss_marker(*record, *state.records.front());
+    });
     std::ranges::copy_if(
         state.evidence->channel_history, std::back_inserter(records),
         [&](const RecordPointer& record) { return supersedes(*state.records.back(), *record); });
     const auto record = std::ranges::find_if(
-        records, [this](const RecordPointer& other) { return !has_lost_target(*other); });
+        records, [&](const RecordPointer& other) { return !has_lost_target(state, *other); });
     const ChannelPointer* pointer = record == records.end() ? nullptr : (*record)->get_channel_pointer();
     return pointer != nullptr && state.evidence->is_trusted(**record) &&
                    get_target_state(*pointer) == TargetState::kPublished
@@ -244,7 +254,7 @@ class RecoveryPlanner {
     if (latest)
       std::ranges::move(evidence.list_missed_records(latest), std::back_inserter(plan_.missed_records));
 
-    const bool is_lost = latest && (state.is_content_lost || has_lost_target(*latest));
+    const bool is_lost = latest && (state.is_content_lost || has_lost_target(state, *latest));
     const RecordPointer proposal = evidence.proposals.find_current_record();
     const bool has_open_vote =
         proposal && (!latest || is_slot_open(proposal->sequence_number, latest->sequence_number));

@@ -342,6 +342,43 @@ TEST_F(RecoveryTest, BetterBackupReturnsTheNamesThatARecoveryHasListedAsLost) {
   EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel));
 }
 
+TEST_F(RecoveryTest, ChannelKeepsItsFallbackInLaterRecoveriesAfterARepeatedPublishOfTheLostTarget) {
+  const Bytes next_content = make_content(1001);
+  back_up_stores();
+  ASSERT_THAT(cluster.publish_content(next_content, all_origins, kNextName), is_success());
+  set_channel(kNextName);
+  network.run_for(1s);
+  std::array<SimulatedFileSystem, 3> later_backups;
+  for (const size_t index : all_origins) later_backups.at(index).copy_from(cluster.get_origin(index).disk);
+  restore_stores();
+  recover_history();
+  ASSERT_THAT(cluster.publish_content(next_content, all_origins, kNextName), is_success());
+  for (const bool uses_later_backup : {false, true}) {
+    if (uses_later_backup) {
+      for (const size_t index : all_origins) backups.at(index).copy_from(later_backups.at(index));
+    }
+    restore_stores();
+    EXPECT_THAT(list_record_names(recover_history().lost_records), testing::Contains(kStableChannel));
+    EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel)) << uses_later_backup;
+  }
+}
+
+TEST_F(RecoveryTest, BetterBackupGivesAFallbackToAChannelThatARecoveryHasUnpublished) {
+  back_up_stores();
+  const std::filesystem::path path =
+      get_payload_path(kStoreDirectory, read_records(kTestName).find_manifest({kTestName})->content_id);
+  ASSERT_THAT(cluster.publish_content(make_content(1001), all_origins, kNextName), is_success());
+  set_channel(kNextName);
+  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.remove_file(path), is_success());
+  restore_stores();
+  recover_history();
+  ASSERT_EQ(read_records(kStableChannel).find_channel_pointer(), nullptr);
+  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.write_file(path, content), is_success());
+  restore_stores();
+  recover_history();
+  EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel));
+}
+
 TEST_F(RecoveryTest, ChannelMovesToAStoredVersionOnlyIfItsCopiesHaveEveryGeneration) {
   const Bytes next_content = make_content(4 * kGenerationBytes);
   const Manifest next = cluster.publish_content(next_content, all_origins, kNextName).value();
