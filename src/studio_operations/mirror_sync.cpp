@@ -150,13 +150,17 @@ class MirrorSync {
     result_.content_count = contents_.size();
   }
 
+  /// Fails for a record that has expired at `timestamp`.
+  [[nodiscard]] Result<MirrorRecord> read_record(const MirrorRecordFile& file, uint64_t timestamp) const {
+    return read_whole_file(*file_system_, options_->directory / file.get_path())
+        .and_then(
+            [&](const Bytes& bytes) { return file.open_record(bytes, *options_->trust_store, timestamp); });
+  }
+
   /// Returns the content directories that a valid record of release 0.5.0 uses for a restricted `version`.
   [[nodiscard]] std::vector<std::string> list_legacy_directories(const MirroredVersion& version) const {
     if (version.issuer_key == nullptr || version.names.empty()) return {};
-    const MirrorRecordFile& file = version.names.front().files.back();
-    const Result<MirrorRecord> stored = file.open_record(
-        read_whole_file(*file_system_, options_->directory / file.get_path()).value_or(Bytes()),
-        *options_->trust_store, plan_.listing_time);
+    const Result<MirrorRecord> stored = read_record(version.names.front().files.back(), plan_.listing_time);
     if (!stored || !stored->content_secret) return {};
     std::vector<std::string> directories;
     directories.reserve(version.contents.size());
@@ -357,7 +361,11 @@ class MirrorSync {
 
   /// Skips the names that lack a content, and those that are written since the last write_all_records().
   void write_records(const MirroredVersion& version) {
-    if (!is_version_installable(version)) return;
+    if (!is_version_installable(version)) {
+      remove_replaced_records(version);
+      write_channels_of_legacy_copy(version);
+      return;
+    }
     for (const MirroredName& name : version.names) {
       if (expiry_times_.contains(name.record.get_name()) ||
           !list_missing_objects(version, version.contents[name.content_index]).empty())
@@ -365,6 +373,32 @@ class MirrorSync {
       for (const MirrorRecordFile& file : name.files) check_result(write_record(file, name.record));
     }
     remove_legacy_directories(version);
+  }
+
+  /// A name that is published again has withdrawn its previous content, also while the new one is missing. A
+  /// channel's reference has no content ID, so the channel keeps its previous target during the copy.
+  void remove_replaced_records(const MirroredVersion& version) {
+    for (const MirroredName& name : version.names) {
+      for (const MirrorRecordFile& file : name.files) {
+        const Result<MirrorRecord> stored = read_record(file, /*timestamp=*/0);
+        if (!stored || stored->name_record.get_reference() == name.record.get_reference()) continue;
+        const std::filesystem::path path = options_->directory / file.get_path();
+        wait_for_later_second(*file_system_, path);
+        if (check_result(file_system_->remove_file(path))) ++result_.removed_record_count;
+      }
+    }
+  }
+
+  /// Consoles can install the copy that release 0.5.0 has made of `version`, so a channel that has moved to
+  /// it does not wait for the new copy.
+  void write_channels_of_legacy_copy(const MirroredVersion& version) {
+    if (list_legacy_directories(version).empty()) return;
+    for (const MirroredName& name : version.names) {
+      if (name.record.get_channel_pointer() == nullptr) continue;
+      const Result<MirrorRecord> stored = read_record(name.files.back(), plan_.listing_time);
+      if (stored && stored->name_record == name.record) continue;
+      for (const MirrorRecordFile& file : name.files) check_result(write_record(file, name.record));
+    }
   }
 
   Result<> write_record(const MirrorRecordFile& file, const NameRecord& name_record) {
