@@ -52,6 +52,29 @@ Seeds 1 to 60 guided the design. The second column precedes the median in the by
 
 Of the other seeds, only 102, 108 and 114 were run. Their worst ratios were 2.3 to 4.7, and are now below 2. The variants with TCP and discovery have not been run.
 
+## The main job on real processes
+
+Measured on real processes, on a 32-core AMD EPYC virtual machine that ran nothing else. 0.5.0 (`fe78e7ec`) and `e06dbfb8` ran alternately, each with its own testbed, on a seed that no design had used:
+
+    bench/links/write_release.py 32-cores --without-limits --seed 7351 > release.toml
+    build/bin/rankcast-testbed run release.toml --threads 20 --realtime --report report.json
+
+Both testbeds computed the same limits: 54.1 s for the ordered mean, and 156.0 s for the last console. All six runs were valid, with a p99 lag of 0.7 ms. None of the 603 fetches of any run failed.
+
+| Run | Build | Mean, s | `ordered_mean_ratio` | `pooled_stretch`: p99, maximum | Last / limit | Sent / content | Other regions | Metered | Gbit/s per router core | Gbit/s per core |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 59.2 | 1.093 | 1.150, 1.21 | 1.036 | 1.085 | 22.5% | 13.0% | 3.11 | 0.89 |
+| 2 | `e06dbfb8` | 65.7 | 1.214 | 1.185, 1.30 | 1.051 | 1.087 | 23.7% | 15.1% | 3.08 | 0.86 |
+| 3 | 0.5.0 | 59.0 | 1.089 | 1.133, 1.19 | 1.048 | 1.085 | 23.0% | 13.0% | 3.45 | 0.97 |
+| 4 | `e06dbfb8` | 65.7 | 1.214 | 1.215, 1.41 | 1.036 | 1.086 | 22.7% | 14.9% | 3.20 | 0.89 |
+| 5 | 0.5.0 | 58.9 | 1.089 | 1.125, 1.15 | 1.019 | 1.085 | 24.0% | 12.9% | 3.39 | 0.95 |
+| 6 | `e06dbfb8` | 66.0 | 1.219 | 1.161, 1.25 | 1.049 | 1.086 | 22.0% | 15.2% | 3.45 | 0.97 |
+
+By the medians, the mean fetch takes 11.5% longer, close to the simulated 1.093 to 1.204. It **misses** the goal of 1.10 and the scenario's criterion of 1.15 in every run. The p99 rises from 1.13 to 1.19,
+and run 4 misses its goal of 1.20. Metered links carry 15% of the bytes instead of 13%. The ranges of the last console and of the rates per core overlap.
+
+The builds differ by all fixes since 0.5.0, so these runs do not show how much of the cost is due to the rate checks.
+
 ## Open
 
 An independent model tester found these on real processes, after the change. Each is a case in `tests/e2e/cases/ordering` that is expected to fail.
