@@ -163,10 +163,6 @@ class RecoveryPlanner {
   /// Returns the last record of the channel that has not lost its target, if that target is published.
   [[nodiscard]] RecordPointer find_earlier_pointer(const NameState& state) const {
     std::vector<RecordPointer> records = state.evidence->list_candidates();
-    // Such a tombstone shows only that an earlier recovery has found no target in its backup.
-    std::erase_if(records, [&](const RecordPointer& record) {
-      return record->get_channel_pointer() == nullptr && is_loss_marker(*record, *state.records.front());
-    });
     std::ranges::copy_if(
         state.evidence->channel_history, std::back_inserter(records),
         [&](const RecordPointer& record) { return supersedes(*state.records.back(), *record); });

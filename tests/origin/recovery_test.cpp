@@ -363,22 +363,6 @@ TEST_F(RecoveryTest, ChannelKeepsItsFallbackInLaterRecoveriesAfterARepeatedPubli
   }
 }
 
-TEST_F(RecoveryTest, BetterBackupGivesAFallbackToAChannelThatARecoveryHasUnpublished) {
-  back_up_stores();
-  const std::filesystem::path path =
-      get_payload_path(kStoreDirectory, read_records(kTestName).find_manifest({kTestName})->content_id);
-  ASSERT_THAT(cluster.publish_content(make_content(1001), all_origins, kNextName), is_success());
-  set_channel(kNextName);
-  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.remove_file(path), is_success());
-  restore_stores();
-  recover_history();
-  ASSERT_EQ(read_records(kStableChannel).find_channel_pointer(), nullptr);
-  for (SimulatedFileSystem& backup : backups) ASSERT_THAT(backup.write_file(path, content), is_success());
-  restore_stores();
-  recover_history();
-  EXPECT_TRUE(cluster.serves_content(all_origins, content, kStableChannel));
-}
-
 TEST_F(RecoveryTest, ChannelMovesToAStoredVersionOnlyIfItsCopiesHaveEveryGeneration) {
   const Bytes next_content = make_content(4 * kGenerationBytes);
   const Manifest next = cluster.publish_content(next_content, all_origins, kNextName).value();
